@@ -56,7 +56,6 @@ type applier struct {
 
 	epoch              store.Epoch
 	claimedEpochs      chan store.Epoch // passes epoch to watchEpochs, once a relay has admitted a stream
-	wasPromoted        bool             // the subscriber, since the last complete recovery
 	memory             order.Memory
 	lockTimeouts       lockTimeoutPolicy
 	lockOrder          lockOrder

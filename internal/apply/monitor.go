@@ -104,6 +104,9 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		if err := m.activity.checkXminAge(ctx, m.conn); err != nil {
 			return err
 		}
+		if err := m.store.ID.RecordCheckpoint(ctx, m.conn); err != nil {
+			return err
+		}
 		// A model that is outdated can still refer to one.
 		if !hasChanged && !m.progress.isCopying() {
 			if err := store.DropUnusedExecutors(ctx, m.conn); err != nil {

@@ -20,11 +20,9 @@ type recoveredState struct {
 // recoverState fences the earlier sessions and reads the state that they left.
 func (a *applier) recoverState(ctx context.Context, control *controlConnection) (*recoveredState, error) {
 	subscriberStore := control.store
-	isNewTimeline, err := store.RecordTimeline(ctx, subscriberStore.Conn)
-	if err != nil {
+	if err := store.RecordTimeline(ctx, subscriberStore.Conn); err != nil {
 		return nil, err
 	}
-	a.wasPromoted = a.wasPromoted || isNewTimeline
 	if err := a.subscriberTimeline.checkConnection(ctx, subscriberStore.Conn); err != nil {
 		return nil, err
 	}
@@ -65,10 +63,14 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	if err != nil {
 		return nil, err
 	}
-	crashState, err := a.readCrashState(ctx, subscriberStore)
+	crashState, err := subscriberStore.ReadCrashState(ctx)
+	if err == nil {
+		err = subscriberStore.RollBackRestoredAdopted(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
+	crashState.MayHaveLostPrepares = crashState.MayHaveLostPrepares || a.catalogLocks.hasRolledBack
 	sequencer, err := order.Recover(ctx, order.Options{
 		Store: subscriberStore, RunWithTimeout: control.runWithTimeout, Memory: &a.memory, CrashState: crashState,
 		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.replayed, IsCoalescing: a.subscription.IsCoalescing(),
@@ -78,12 +80,11 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 		},
 	})
 	if err == nil && crashState.MayHaveLostPrepares {
-		err = subscriberStore.RecordRecovery(ctx)
+		err = subscriberStore.RecordCrash(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	a.wasPromoted = false
 	a.catalogLocks.hasRolledBack = false
 	if err = a.files.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID); err != nil {
 		return nil, err
@@ -93,26 +94,6 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	recovered := &recoveredState{sequencer: sequencer, state: state}
 	recovered.omissions, err = subscriberStore.LoadOmissions(ctx, state.Position.LSN)
 	return recovered, err
-}
-
-// readCrashState fails if recovery would roll back transactions that may be intact while no relay can send them again.
-func (a *applier) readCrashState(ctx context.Context, subscriberStore *store.Store) (order.CrashState, error) {
-	state, err := subscriberStore.ReadCrashState(ctx)
-	// A promoted standby looks like a server that has crashed and restarted.
-	state.MayHaveRestoredPrepares = state.MayHaveRestoredPrepares && !a.wasPromoted
-	if err == nil && state.MayHaveLostPrepares {
-		state.LostAdoptedLSNs, err = subscriberStore.ListLostAdopted(ctx, state.MayHaveRestoredPrepares)
-	}
-	state.MayHaveLostPrepares = state.MayHaveLostPrepares || a.catalogLocks.hasRolledBack
-	if err != nil || !state.MayHaveRestoredPrepares {
-		return state, err
-	}
-	own, err := subscriberStore.ListOwnTransactions(ctx)
-	if err == nil && len(own)+len(state.LostAdoptedLSNs) > 0 {
-		_, err = a.relay.getClient().GetStatus(ctx)
-		a.needsNextRelay = err != nil
-	}
-	return state, err
 }
 
 func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *store.Store) error {

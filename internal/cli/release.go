@@ -115,10 +115,21 @@ func (r *release) orderCommits(ctx context.Context, publications []string) error
 		return nil
 	})
 	if errors.Is(err, errAllOrdered) {
-		return nil
+		return r.requireProvenCommits(ctx)
 	}
 	return fmt.Errorf("prepared transaction %q cannot be committed in the publisher's order: %w",
 		unordered[findCommit()].GID, cmp.Or(err, errors.New("the change log lacks its verdict")))
+}
+
+// requireProvenCommits fails if a transaction that the publisher has committed may lack its rows on the subscriber.
+func (r *release) requireProvenCommits(ctx context.Context) error {
+	unprovenLSNs, err := r.Store.ListUnproven(ctx)
+	for _, transaction := range r.pending {
+		if transaction.Verdict == protocol.VerdictCommit && slices.Contains(unprovenLSNs, transaction.LSN) {
+			return fmt.Errorf("prepared transaction %q may have lost its rows in a crash of the subscriber", transaction.GID)
+		}
+	}
+	return err
 }
 
 // endPending applies the known verdicts unless a copy is next, and rolls back the other transactions.

@@ -24,6 +24,8 @@ type Store interface {
 	ListCommitted(context.Context) ([]pg.LSN, error)
 	// ListBlockingDDL returns the transactions for which another process's DDL waits, and those that are prepared twice.
 	ListBlockingDDL(context.Context) ([]pg.LSN, error)
+	// ListUnproven returns the own and adopted transactions that are prepared, but may lack their rows; see CrashState.
+	ListUnproven(context.Context) ([]pg.LSN, error)
 	// HasUnlockedParent reports whether a transaction has attached a partition without excluding the parent's readers.
 	HasUnlockedParent(ctx context.Context, prepareLSN pg.LSN) (bool, error)
 	EndPrepared(ctx context.Context, gid string, isCommit bool) error

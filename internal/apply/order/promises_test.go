@@ -123,6 +123,8 @@ func (s *subscriberState) applyVerdict(prepareLSN pg.LSN, isCommit bool) error {
 		return newViolation("P3", "the verdict of %d runs at position %d, prepared: %t", prepareLSN, s.position, t != nil)
 	case t.prepare.Time != prepare.Time || !slices.Equal(t.entryLSNs, []pg.LSN{prepareLSN}):
 		return newViolation("P1", "transaction %d has the rows of another transaction", prepareLSN)
+	case isCommit && t.hasLostRows:
+		return newViolation("P1", "transaction %d commits without its rows", prepareLSN)
 	case isCommit && !t.isAdopted && prepare.ddlLocks&^t.exclusiveLocks != 0:
 		return newViolation("P2", "transaction %d commits a partition without a lock on its parent", prepareLSN)
 	}

@@ -21,9 +21,12 @@ func RunAnnouncedVerdicts(ctx context.Context, store Store, recoveredSequence in
 	if err != nil {
 		return nil, nil, err
 	}
-	var committedLSNs []pg.LSN
+	var committedLSNs, unprovenLSNs []pg.LSN
 	if len(verdicts) > 0 {
 		if committedLSNs, err = store.ListCommitted(ctx); err != nil {
+			return nil, nil, err
+		}
+		if unprovenLSNs, err = store.ListUnproven(ctx); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -31,6 +34,9 @@ func RunAnnouncedVerdicts(ctx context.Context, store Store, recoveredSequence in
 		if pending, isPrepared := own[verdict.PrepareLSN]; isPrepared {
 			// A transaction with a marker has committed, so this is a duplicate of it.
 			verdict.IsCommit = verdict.IsCommit && !slices.Contains(committedLSNs, verdict.PrepareLSN)
+			if verdict.IsCommit && slices.Contains(unprovenLSNs, verdict.PrepareLSN) {
+				break // The verdict arrives again.
+			}
 			if err = store.EndPrepared(ctx, pending.GID, verdict.IsCommit); err != nil {
 				return nil, nil, err
 			}
@@ -51,11 +57,6 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	memory := options.Memory
 	// A change that precedes their verdicts may wait behind that DDL, or be stopped until it has run.
 	releasedLSNs, err := options.Store.ListBlockingDDL(ctx)
-	if err == nil && options.MayHaveRestoredPrepares {
-		var own map[pg.LSN]OwnTransaction
-		own, err = options.Store.ListOwnTransactions(ctx)
-		releasedLSNs = slices.AppendSeq(releasedLSNs, maps.Keys(own))
-	}
 	if err == nil && len(releasedLSNs) > 0 {
 		err = releaseBeforeVerdicts(ctx, options, releasedLSNs)
 	}
@@ -136,12 +137,36 @@ func (s *Sequencer) loadActualStates(ctx context.Context, own map[pg.LSN]OwnTran
 	}
 	s.table.addOwnTransactions(own)
 	adoptions, err := s.options.Store.ListAdopted(ctx)
+	if err != nil {
+		return err
+	}
 	for lsn, adoption := range adoptions {
 		t := s.table.getTransaction(lsn)
 		t.adoption = &adoption
 		s.table.setActual(t, adopted)
 	}
+	unprovenLSNs, err := s.options.Store.ListUnproven(ctx)
+	for _, lsn := range unprovenLSNs {
+		s.table.getTransaction(lsn).isUnproven = true
+	}
 	return err
+}
+
+// replaceUnproven ends the session before the commit of an unproven transaction. The next one prepares it again.
+func (s *Sequencer) replaceUnproven(t *transaction) error {
+	s.memory.blockingLSNs = []pg.LSN{t.LSN}
+	return s.requestDuePrepare()
+}
+
+// releaseUnproven lets one restart replace all unproven transactions whose verdicts the relay has, where each of
+// those verdicts would need its own.
+func (s *Sequencer) releaseUnproven() error {
+	lsns := slices.DeleteFunc(slices.Clone(s.session.ResolvedLSNs), func(lsn pg.LSN) bool { return !s.table.getTransaction(lsn).isUnproven })
+	if len(lsns) == 0 || s.settings.IsHeld() {
+		return nil
+	}
+	s.memory.blockingLSNs = lsns
+	return ErrRestart
 }
 
 // ListAdopted returns the adopted transactions that await their verdicts, by prepare LSN.
@@ -176,6 +201,7 @@ func (s *Sequencer) GetRequest() Request {
 		SkippedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.actual == externallyCommitted || t.recorded == skipped }),
 		ContendedLSNs: slices.Sorted(maps.Keys(s.memory.isContended)), MarksAllResolved: s.options.IsCoalescing || s.memory.hasSeenContention(),
 	}
+	request.ContendedLSNs = append(request.ContendedLSNs, s.table.listLSNs(func(t *transaction) bool { return t.isUnproven })...)
 	if lsn := s.options.Skip.LSN; lsn != 0 && s.isOmittedByCopy(s.table.getTransaction(lsn)) {
 		request.SkippedLSNs = append(request.SkippedLSNs, lsn)
 	}

@@ -15,11 +15,14 @@ type LSNRange struct{ StartLSN, EndLSN pg.LSN }
 func (r LSNRange) containsEnd(endLSN pg.LSN) bool { return r.StartLSN < endLSN && endLSN <= r.EndLSN }
 
 // CrashState describes the subscriber's crashes since the last Recover. The crash recovery of PostgreSQL 17 and 18 loses a
-// prepared transaction whose state file is newer than the checkpoint. The next start restores it, without the rows
-// that a query has meanwhile marked as aborted.
+// prepared transaction whose XID is newer than the last complete checkpoint, if an incomplete one has written its state
+// file. Any later start restores it, without the rows that a query has meanwhile marked as aborted.
+//
+// Nothing on the server tells a restored transaction from an intact one, so each that a crash may have lost is unproven.
+// It stays prepared while it is in doubt, but is rolled back and prepared again before it commits.
 type CrashState struct {
-	MayHaveLostPrepares, MayHaveRestoredPrepares bool
-	// LostAdoptedLSNs has the adopted transactions that may have been lost or restored.
+	MayHaveLostPrepares bool
+	// LostAdoptedLSNs has the adopted transactions that may have been lost.
 	LostAdoptedLSNs []pg.LSN
 }
 
@@ -101,7 +104,10 @@ func (s *Sequencer) Start(session Session) error {
 	if err := s.refuseManualCommits(); err != nil {
 		return err
 	}
-	return s.deferContended()
+	if err := s.deferContended(); err != nil {
+		return err
+	}
+	return s.releaseUnproven()
 }
 
 // Run applies entries until the first error. Everything before the entry that failed is applied first.
@@ -271,6 +277,8 @@ func (s *Sequencer) startVerdict(t *transaction) error {
 		return s.requestDuePrepare()
 	case t.recorded == skipped:
 		return s.repeatCopies(t)
+	case t.isUnproven && s.header.Kind == entry.CommitPrepared:
+		return s.replaceUnproven(t)
 	case t.actual != adopted:
 		return nil
 	case s.header.XID != t.adoption.PublisherXID:

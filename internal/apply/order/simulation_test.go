@@ -3,6 +3,7 @@ package order
 import (
 	"errors"
 	"flag"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -15,6 +16,17 @@ func TestSimulationKeepsPromises(t *testing.T) {
 	t.Parallel()
 	for seed := range *seedCount {
 		if err := runSimulation(seed, plantedBug{}); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestSimulationReplacesRestoredTransactions(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount / 2 {
+		s := newSimulation(rand.New(rand.NewPCG(seed, 1)), plantedBug{})
+		s.losesRows = true
+		if err := s.runSessions(); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}

@@ -58,6 +58,7 @@ type simulation struct {
 	compactionInterval         int
 	faultCount                 int // remaining
 	now                        schedule.Microseconds
+	losesRows                  bool // of prepared transactions in a crash
 
 	log              *modelLog
 	subscriber       *modelSubscriber
@@ -77,7 +78,10 @@ type simulation struct {
 
 // runSimulation returns the first violation, or nil.
 func runSimulation(seed uint64, bug plantedBug) error {
-	s := newSimulation(rand.New(rand.NewPCG(seed, 0)), bug)
+	return newSimulation(rand.New(rand.NewPCG(seed, 0)), bug).runSessions()
+}
+
+func (s *simulation) runSessions() error {
 	err := s.adoptSubscriber()
 	for sessionCount := 0; err == nil; sessionCount++ {
 		if sessionCount > maxSessionCount {
@@ -301,6 +305,11 @@ func (s *simulation) injectCrash() (err error) {
 	}
 	if subscriber := s.subscriber; s.random.IntN(2) == 0 {
 		err = subscriber.recoverWAL(subscriber.flushedCount + s.random.IntN(len(subscriber.wal)-subscriber.flushedCount+1))
+		for _, lsn := range subscriber.listPreparedLSNs() {
+			if s.losesRows && s.random.IntN(4) > 0 {
+				subscriber.prepared[lsn].hasLostRows = true
+			}
+		}
 	}
 	switch s.random.IntN(12) {
 	case 0:

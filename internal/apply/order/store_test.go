@@ -80,6 +80,10 @@ func (s modelStore) ListBlockingDDL(context.Context) ([]pg.LSN, error) {
 	return slices.Clone(s.ddlBlockerLSNs), nil
 }
 
+func (s modelStore) ListUnproven(context.Context) ([]pg.LSN, error) {
+	return slices.DeleteFunc(s.subscriber.listPreparedLSNs(), func(lsn pg.LSN) bool { return !s.subscriber.prepared[lsn].hasLostRows }), nil
+}
+
 func (s modelStore) HasUnlockedParent(_ context.Context, lsn pg.LSN) (bool, error) {
 	t := s.subscriber.prepared[lsn]
 	return t != nil && s.log.getEntry(lsn).ddlLocks&^t.exclusiveLocks != 0, nil

@@ -33,6 +33,8 @@ type modelTransaction struct {
 	prepare   *entry.Header // nil for a batch
 	isCopy    bool
 	isAdopted bool
+	// hasLostRows means that a crash has lost the prepared transaction, and a restart has restored it.
+	hasLostRows bool
 
 	unwritten                   []rowWrite
 	sharedLocks, exclusiveLocks lockSet

@@ -24,6 +24,16 @@ func (s *Store) ListAdopted(ctx context.Context) (map[pg.LSN]order.Adopted, erro
 	return byLSN, err
 }
 
+// mapAdoptedLSNs returns the prepare LSNs of the adopted transactions by their XIDs on the subscriber.
+func (s *Store) mapAdoptedLSNs(ctx context.Context) (map[pg.XID]pg.LSN, error) {
+	adoptions, err := s.ListAdopted(ctx)
+	adoptedLSNs := map[pg.XID]pg.LSN{}
+	for lsn, adoption := range adoptions {
+		adoptedLSNs[adoption.LocalXID] = lsn
+	}
+	return adoptedLSNs, err
+}
+
 // AddAdopted records a transaction as the subscription's own.
 func (s *Store) AddAdopted(ctx context.Context, adopted order.Adopted) error {
 	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.adopted_transactions VALUES ($1, $2, $3, $4, $5, pg_catalog.pg_current_xact_id()::xid)",
@@ -53,6 +63,9 @@ func (s *Store) EndAdopted(ctx context.Context, adopted order.Adopted, isCommit 
 		err = s.EndPrepared(ctx, adopted.GID, isCommit)
 	} else if (status == "committed") != isCommit {
 		err = failure.New(failure.CodeConflict, "the adopted transaction was ended manually on the subscriber, where its status is %q", status)
+	} else if status == "aborted" {
+		_, err = s.Conn.Exec(ctx, "INSERT INTO pgfanout.lost_adopted_transactions VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+			s.ID, adopted.LocalXID, adopted.PublisherXID)
 	}
 	if err != nil {
 		return err

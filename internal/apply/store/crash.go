@@ -3,27 +3,99 @@ package store
 import (
 	"context"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 )
 
-// ReadCrashState tells what has happened to the subscriber since the last RecordRecovery. A crash resets the statistics.
+// Each of these takes the subscription's ID as $1. See order.CrashState for the fault that they detect.
+const (
+	hasCrashedSQL    = "($1::int8, 'recovery') NOT IN (TABLE pgfanout.unlogged_markers)"
+	losesPreparesSQL = "current_setting('server_version_num')::int >= 170000"
+	timelineSQL      = "left(pg_walfile_name(pg_current_wal_lsn()), 8)"
+
+	// crashedXIDsSQL selects the XIDs that a crash since the last RecordCrash may have lost. The recorded checkpoint
+	// is no proof for a server that may have recovered from a backup, and has restarted since.
+	crashedXIDsSQL = `SELECT coalesce((SELECT next_xid FROM pgfanout.checkpoints WHERE subscription_id = $1 AND pg_last_wal_replay_lsn() IS NOT NULL
+			AND (timeline = ` + timelineSQL + ` OR pg_last_wal_receive_lsn() IS NOT NULL)), 0), ` + sqlconn.NextXIDSQL + `
+		WHERE ` + hasCrashedSQL + ` AND ` + losesPreparesSQL
+)
+
+// ReadCrashState tells what has happened to the subscriber since the last RecordCrash.
 func (s *Store) ReadCrashState(ctx context.Context) (state order.CrashState, err error) {
-	err = s.Conn.QueryRow(ctx, `SELECT has_crashed, has_crashed AND current_setting('server_version_num')::int >= 170000
-			AND (SELECT min(stats_reset) < pg_postmaster_start_time() FROM pg_stat_slru) IS NOT FALSE
-		FROM (SELECT ($1::int8, 'recovery') NOT IN (TABLE pgfanout.unlogged_markers)) marker (has_crashed)`, s.ID).Scan(&state.MayHaveLostPrepares, &state.MayHaveRestoredPrepares)
+	err = s.Conn.QueryRow(ctx, "SELECT "+hasCrashedSQL, s.ID).Scan(&state.MayHaveLostPrepares)
+	if err == nil && state.MayHaveLostPrepares {
+		state.LostAdoptedLSNs, err = s.listLostAdopted(ctx)
+	}
 	return state, err
 }
 
-// RecordRecovery resets the result of ReadCrashState.
-func (s *Store) RecordRecovery(ctx context.Context) error {
+// RecordCrash resets the result of ReadCrashState, and retains that of ListUnproven. No transaction may have been
+// prepared since the crash.
+func (s *Store) RecordCrash(ctx context.Context) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.unproven_xids SELECT $1, * FROM ("+crashedXIDsSQL+") crashed ON CONFLICT DO NOTHING", s.ID)
+	if err != nil {
+		return err
+	}
+	return s.recordRecovery(ctx)
+}
+
+func (s *Store) recordRecovery(ctx context.Context) error {
 	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.unlogged_markers VALUES ($1, 'recovery') ON CONFLICT DO NOTHING", s.ID)
 	return err
 }
 
-// ListLostAdopted returns the adopted transactions that count as aborted, and with includesPrepared also those that are prepared.
-func (s *Store) ListLostAdopted(ctx context.Context, includesPrepared bool) (lostLSNs []pg.LSN, err error) {
+// RecordCheckpoint exempts the transactions that precede the subscriber's last checkpoint from the effect of later crashes.
+func (id ID) RecordCheckpoint(ctx context.Context, conn *pgx.Conn) error {
+	var isNeeded bool
+	err := conn.QueryRow(ctx, "SELECT "+losesPreparesSQL+` AND EXISTS (SELECT FROM pg_prepared_xacts)
+		AND has_function_privilege('pg_catalog.pg_control_checkpoint()', 'EXECUTE')`).Scan(&isNeeded)
+	if err != nil || !isNeeded {
+		return err
+	}
+	_, err = conn.Exec(ctx, `INSERT INTO pgfanout.checkpoints
+		SELECT $1, `+timelineSQL+`, (split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8
+		FROM pg_control_checkpoint() WHERE NOT `+hasCrashedSQL+` EXCEPT TABLE pgfanout.checkpoints
+		ON CONFLICT (subscription_id) DO UPDATE SET timeline = excluded.timeline, next_xid = excluded.next_xid`, id)
+	return err
+}
+
+// ListUnproven returns the own and adopted transactions that are prepared, and that a crash may have lost before.
+// A range that ends in the future is from the dump of another server.
+func (s *Store) ListUnproven(ctx context.Context) (lsns []pg.LSN, err error) {
+	var xids []pg.XID
+	err = s.Conn.QueryRow(ctx, `WITH ranges AS MATERIALIZED (SELECT first_xid, end_xid FROM pgfanout.unproven_xids WHERE subscription_id = $1 UNION `+crashedXIDsSQL+`)
+		SELECT ARRAY(SELECT DISTINCT xid FROM pg_prepared_xacts, CAST(transaction::text AS int8) xid, CAST(`+sqlconn.NextXIDSQL+` AS int8) next_xid, ranges
+			WHERE end_xid <= next_xid AND `+sqlconn.FullXIDSQL+` BETWEEN first_xid AND end_xid - 1)`, s.ID).Scan(&xids)
+	if err != nil || len(xids) == 0 {
+		return nil, err
+	}
+	isUnproven := make(map[pg.XID]bool, len(xids))
+	for _, xid := range xids {
+		isUnproven[xid] = true
+	}
+	adoptedLSNs, err := s.mapAdoptedLSNs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	holders, err := s.ID.listLockHolders(ctx, s.Conn, adoptedLSNs, "false")
+	for lsn, holder := range holders {
+		if isUnproven[holder.xid] {
+			lsns = append(lsns, lsn)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	// A statement cannot choose between two transactions with one GID.
+	duplicateLSNs, err := s.listDuplicatePrepares(ctx)
+	return append(lsns, duplicateLSNs...), err
+}
+
+// listLostAdopted returns the adopted transactions that count as aborted.
+func (s *Store) listLostAdopted(ctx context.Context) (lostLSNs []pg.LSN, err error) {
 	var lsns []int64
 	var xids []pg.XID
 	err = s.Conn.QueryRow(ctx, `SELECT array_agg(prepare_lsn), array_agg(local_xid) FROM pgfanout.adopted_transactions
@@ -33,9 +105,23 @@ func (s *Store) ListLostAdopted(ctx context.Context, includesPrepared bool) (los
 	}
 	statuses, err := sqlconn.ReadTransactionStatuses(ctx, s.Conn, xids)
 	for index, xid := range xids {
-		if statuses[xid] == "aborted" || includesPrepared && statuses[xid] == "in progress" {
+		if statuses[xid] == "aborted" {
 			lostLSNs = append(lostLSNs, pg.LSN(lsns[index]))
 		}
 	}
 	return lostLSNs, err
+}
+
+// RollBackRestoredAdopted rolls back the adopted transactions that a restart has restored after EndAdopted had found
+// them aborted. Built-in replication ends each GID with the publisher's XID.
+func (s *Store) RollBackRestoredAdopted(ctx context.Context) error {
+	var gids []string
+	err := s.Conn.QueryRow(ctx, `SELECT ARRAY(SELECT DISTINCT gid FROM pgfanout.lost_adopted_transactions JOIN pg_prepared_xacts ON transaction::text::int8 = local_xid
+		WHERE subscription_id = $1 AND database = current_database() AND gid ~ ('^pg_gid_[0-9]+_' || publisher_xid || '$'))`, s.ID).Scan(&gids)
+	for _, gid := range gids {
+		if err == nil {
+			err = s.EndPrepared(ctx, gid, false)
+		}
+	}
+	return err
 }

@@ -129,13 +129,9 @@ func (s *Store) setBlockingLSNs(ctx context.Context, waits []*LockWait) error {
 	if len(waits) == 0 {
 		return nil
 	}
-	adoptions, err := s.ListAdopted(ctx)
+	adoptedLSNs, err := s.mapAdoptedLSNs(ctx)
 	if err != nil {
 		return err
-	}
-	adoptedLSNs := map[pg.XID]pg.LSN{}
-	for lsn, adoption := range adoptions {
-		adoptedLSNs[adoption.LocalXID] = lsn
 	}
 	waitsByTag := map[string][]*LockWait{}
 	for _, wait := range waits {

@@ -10,12 +10,12 @@ import (
 )
 
 // RecordTimeline gives the timeline of a connection that sqlconn.ConnectPrimary has chosen an ID, unless it has one.
-func RecordTimeline(ctx context.Context, conn *pgx.Conn) (isNew bool, err error) {
+func RecordTimeline(ctx context.Context, conn *pgx.Conn) error {
 	if sqlconn.GetTimeline(conn) <= 1 {
-		return false, nil
+		return nil
 	}
-	tag, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL synchronous_commit = local; INSERT INTO pgfanout.timelines VALUES (%d) ON CONFLICT DO NOTHING", sqlconn.GetTimeline(conn)))
-	return tag.RowsAffected() > 0, err
+	_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL synchronous_commit = local; INSERT INTO pgfanout.timelines VALUES (%d) ON CONFLICT DO NOTHING", sqlconn.GetTimeline(conn)))
+	return err
 }
 
 // ReadTimelineID returns the ID of RecordTimeline, or "".

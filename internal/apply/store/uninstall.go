@@ -58,7 +58,7 @@ func (s *Store) ForgetTables(ctx context.Context) error {
 	if err := s.deleteRecords(ctx, "pgfanout.skips", "pgfanout.copies", "pgfanout.retained_rows", "pgfanout.partially_published_tables"); err != nil {
 		return err
 	}
-	return s.RecordRecovery(ctx) // a missing marker would indicate a crash
+	return s.recordRecovery(ctx) // a missing marker would indicate a crash
 }
 
 // HasWaitingApplier reports whether an applier waits for the fence that the store holds.

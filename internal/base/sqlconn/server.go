@@ -12,11 +12,18 @@ import (
 const DatabaseIDSQL = `concat_ws(':', extract(epoch FROM pg_postmaster_start_time()), current_setting('port'),
 	(SELECT oid FROM pg_database WHERE datname = current_database()))`
 
+const (
+	// NextXIDSQL is a 64-bit XID above those of all transactions that have ended, or that precede the server's start.
+	NextXIDSQL = "pg_snapshot_xmax(pg_current_snapshot())::text::int8"
+	// FullXIDSQL gives the bigint "xid" the epoch that places it nearest to the 64-bit XID "next_xid".
+	FullXIDSQL = "(next_xid + (xid - next_xid)::bit(32)::int4)"
+)
+
 // ReadTransactionStatuses returns pg_xact_status for each XID: "committed", "aborted", "in progress", or ""
-// if the server no longer knows it. An XID gets the epoch that places it nearest to the current one.
+// if the server no longer knows it.
 func ReadTransactionStatuses(ctx context.Context, conn *pgx.Conn, xids []pg.XID) (statuses map[pg.XID]string, err error) {
-	err = conn.QueryRow(ctx, `SELECT json_object_agg(xid, pg_xact_status((next_xid + (xid - next_xid)::bit(32)::int4)::text::xid8))
-		FROM unnest($1::int8[]) xid, CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS int8) next_xid`, xids).Scan(&statuses)
+	err = conn.QueryRow(ctx, `SELECT json_object_agg(xid, pg_xact_status(`+FullXIDSQL+`::text::xid8))
+		FROM unnest($1::int8[]) xid, CAST(`+NextXIDSQL+` AS int8) next_xid`, xids).Scan(&statuses)
 	return statuses, err
 }
 

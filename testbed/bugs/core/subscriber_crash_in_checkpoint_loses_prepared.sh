@@ -9,21 +9,7 @@
 #   the PREPARE record. internal/apply/order/record.go:78 takes every tracked transaction as prepared, and recovery.go:120 does not compare that with
 #   the subscriber. No record tells a loss in a crash from a manual rollback. The state file remains, and restores the transaction at a later restart.
 . "$(dirname "$0")/../lib.sh"
-# crash_in_checkpoint NAME PORT stops the server while a checkpoint writes pg_twophase, or in the control after that checkpoint, and restarts it.
-# The empty prepared transactions only lengthen that step.
-crash_in_checkpoint() {
-  local checkpointer_pid index
-  for index in $(seq 500); do echo "BEGIN; PREPARE TRANSACTION 'filler_$index';"; done | run_sql "$2" || fail_setup "filler transactions"
-  checkpointer_pid=$(run_sql "$2" "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
-  if is_control; then run_sql "$2" CHECKPOINT; else run_sql "$2" "SELECT pg_sleep(1)" CHECKPOINT >/dev/null 2>&1 & fi
-  timeout 30 python3 -c 'import os, signal, sys
-while len(os.listdir(sys.argv[1])) < 3: pass
-os.kill(int(sys.argv[2]), signal.SIGQUIT)' "$1/pg_twophase" "$checkpointer_pid" || fail_setup "no file in $1/pg_twophase"
-  wait_until 30 grep -q "automatic recovery in progress" "$1.log" && wait_until 40 has_result "$2" "SELECT 1" 1 2>/dev/null || fail_setup "recovery of $1"
-  run_sql "$2" "SELECT format('ROLLBACK PREPARED %L;', gid) FROM pg_prepared_xacts WHERE gid LIKE 'filler%'" | run_sql "$2"
-  grep -m 1 "could not recover two-phase state" "$1.log"
-}
-start_server publisher "$PUBLISHER_PORT"; start_server subscriber "$SUBSCRIBER_PORT" fsync=on max_prepared_transactions=600
+start_server publisher "$PUBLISHER_PORT"; start_server subscriber "$SUBSCRIBER_PORT" fsync=on
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 start_replication
 query_publisher "BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'payment'"

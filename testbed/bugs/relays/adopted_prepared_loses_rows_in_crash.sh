@@ -8,26 +8,7 @@
 # Cause: order.Recover in internal/apply/order/recovery.go applies CrashState only to own transactions. EndAdopted commits the restored one,
 #   whose rows the reader has marked as aborted.
 . "$(dirname "$0")/../tools/lib.sh"
-# crash_in_checkpoint NAME PORT stops the server while a checkpoint writes pg_twophase, or in the control after that checkpoint, and restarts it.
-# The empty prepared transactions only lengthen that step.
-crash_in_checkpoint() {
-  local checkpointer_pid index
-  for index in $(seq 2500); do echo "BEGIN; PREPARE TRANSACTION 'filler_$index';"; done | run_sql "$2" || fail_setup "filler transactions"
-  checkpointer_pid=$(run_sql "$2" "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
-  if is_control; then run_sql "$2" CHECKPOINT; else run_sql "$2" "SELECT pg_sleep(1)" CHECKPOINT >/dev/null 2>&1 & fi
-  timeout 30 python3 -c 'import os, signal, sys, time
-directory, pid = sys.argv[1], int(sys.argv[2])
-while len(os.listdir(directory)) < 3: pass
-while True:  # a partial state file (below 132 bytes) would prevent a later start
-    os.kill(pid, signal.SIGSTOP); time.sleep(0.2)
-    if all(entry.stat().st_size >= 132 for entry in os.scandir(directory)): break
-    os.kill(pid, signal.SIGCONT); time.sleep(0.001)
-os.kill(pid, signal.SIGKILL)' "$1/pg_twophase" "$checkpointer_pid" || fail_setup "no file in $1/pg_twophase"
-  wait_until 30 grep -q "automatic recovery in progress" "$1.log" && wait_until 40 has_result "$2" "SELECT 1" 1 2>/dev/null || fail_setup "recovery of $1"
-  run_sql "$2" "SELECT format('ROLLBACK PREPARED %L;', gid) FROM pg_prepared_xacts WHERE gid LIKE 'filler%'" | run_sql "$2"
-  is_control || grep -m 1 "could not recover two-phase state" "$1.log" || fail_setup "the checkpoint ended before the crash"
-}
-start_server publisher "$PUBLISHER_PORT"; start_server subscriber "$SUBSCRIBER_PORT" fsync=on max_prepared_transactions=2600
+start_server publisher "$PUBLISHER_PORT"; start_server subscriber "$SUBSCRIBER_PORT" fsync=on
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 query_subscriber "CREATE SUBSCRIPTION builtin CONNECTION '$(format_dsn "$PUBLISHER_PORT")' PUBLICATION p WITH (two_phase = true)" 2>/dev/null
 wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT subtwophasestate FROM pg_subscription" e || fail_setup "built-in subscription"
@@ -45,4 +26,5 @@ query_subscriber "TABLE t" >/dev/null
 query_publisher "COMMIT PREPARED 'payment'" "INSERT INTO t VALUES (3)"
 wait_for_subscriber 20; echo "wait: exit code $?; $(print_status)"
 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM t" 3 || record_fault "the subscriber lacks the committed row"
+has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM pg_prepared_xacts" 0 || record_fault "a transaction stays prepared"
 exit_with_result

@@ -1,0 +1,87 @@
+package apply_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"pgfanout/testbed/topology"
+)
+
+func crashSubscriber(t *testing.T, subscriber *topology.Subscriber) {
+	t.Helper()
+	subscriber.Server.Kill()
+	topology.RequireNoError(t, subscriber.Server.Start(t.Context()))
+}
+
+// crashInCheckpoint crashes the subscriber after a checkpoint has written the state files of the prepared transactions,
+// but has not ended. A directory in the place of the last file makes it fail there.
+func crashInCheckpoint(t *testing.T, subscriber *topology.Subscriber) {
+	t.Helper()
+	subscriber.MustExec(t, "BEGIN; PREPARE TRANSACTION 'last'")
+	nameLength := 16
+	if subscriber.Server.Version < 17 {
+		nameLength = 8
+	}
+	fileName := subscriber.MustQueryText(t, "SELECT lpad(upper(to_hex(transaction::text::int8)), $1, '0') FROM pg_prepared_xacts WHERE gid = 'last'", nameLength)
+	path := filepath.Join(subscriber.Server.DataDirectory, "pg_twophase", fileName)
+	topology.RequireNoError(t, os.Mkdir(path, 0o700))
+	if subscriber.Exec(t.Context(), "CHECKPOINT") == nil {
+		t.Fatalf("CHECKPOINT: expected a failure at %s, actual none", path)
+	}
+	topology.RequireNoError(t, os.Remove(path))
+	crashSubscriber(t, subscriber)
+	subscriber.MustExec(t, "ROLLBACK PREPARED 'last'")
+}
+
+func TestTransactionThatASecondCrashRestoresCommitsWithItsRows(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE payment (id int PRIMARY KEY)", "")
+	top.Publisher.MustExec(t, getPaymentSQL(1))
+	subscriber.RequirePreparedGIDs(t, "1")
+	subscriber.MustExec(t, "CHECKPOINT")
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
+		if subscriber.Server.Version >= 17 && subscriber.MustQueryText(t, `SELECT EXISTS (SELECT FROM pgfanout.checkpoints, pg_prepared_xacts
+			WHERE next_xid > transaction::text::int8)`) != "true" {
+			return errors.New("pgfanout.checkpoints lacks the checkpoint")
+		}
+		return nil
+	}))
+	checkpointedXID := subscriber.MustQueryText(t, "SELECT transaction FROM pg_prepared_xacts")
+	for id := 2; id <= 5; id++ {
+		top.Publisher.MustExec(t, getPaymentSQL(id))
+	}
+	top.RequireConverged(t)
+	subscriber.Applier.Kill()
+	crashInCheckpoint(t, subscriber)
+	subscriber.MustExec(t, "TABLE payment") // marks the rows of the lost transactions as aborted
+	subscriber.MustExec(t, "CHECKPOINT")
+	crashSubscriber(t, subscriber)
+	const xidsSQL = "SELECT array_agg(transaction ORDER BY gid) FROM pg_prepared_xacts WHERE gid IN ('4', '5')"
+	inDoubtXIDs := subscriber.MustQueryText(t, xidsSQL)
+
+	for id := 1; id <= 3; id++ {
+		top.Publisher.MustExec(t, fmt.Sprintf("COMMIT PREPARED '%d'", id))
+	}
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	top.RequireConverged(t)
+	requireText(t, subscriber.Database, "SELECT xmin FROM payment WHERE id = 1", checkpointedXID)
+	requireText(t, subscriber.Database, xidsSQL, inDoubtXIDs)
+
+	top.Publisher.MustExec(t, "ROLLBACK PREPARED '4'")
+	top.RequireConverged(t)
+	subscriber.Applier.Kill()
+	top.Publisher.MustExec(t, "COMMIT PREPARED '5'")
+	topology.RequireNoError(t, top.WaitUntilDecoded(t.Context()))
+	if subscriber.Server.Version >= 17 {
+		if result, err := top.RunCommand(t.Context(), "drop", "copy"); err != nil || !strings.Contains(result.Stderr, `"5" may have lost its rows`) {
+			t.Fatalf("drop: expected a refusal, actual %+v, %v", result, err)
+		}
+	}
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	top.RequireConverged(t)
+	subscriber.RequirePreparedGIDs(t)
+}

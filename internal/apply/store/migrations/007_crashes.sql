@@ -1,0 +1,22 @@
+-- The last checkpoint that an applier saw while a transaction was prepared. No crash loses a transaction below next_xid.
+CREATE TABLE pgfanout.checkpoints (
+    subscription_id bigint PRIMARY KEY,
+    timeline        text NOT NULL,
+    next_xid        bigint NOT NULL
+);
+
+-- Each crash adds the 64-bit XIDs that it may have lost, from first_xid up to but excluding end_xid.
+CREATE TABLE pgfanout.unproven_xids (
+    subscription_id bigint NOT NULL,
+    first_xid       bigint NOT NULL,
+    end_xid         bigint NOT NULL,
+    PRIMARY KEY (subscription_id, first_xid, end_xid)
+);
+
+-- The adopted transactions that were found aborted, and that a restart may therefore restore.
+CREATE TABLE pgfanout.lost_adopted_transactions (
+    subscription_id bigint NOT NULL,
+    local_xid       bigint NOT NULL,
+    publisher_xid   bigint NOT NULL,
+    PRIMARY KEY (subscription_id, local_xid, publisher_xid)
+);
