@@ -19,7 +19,7 @@ need `resync --table` to be deleted.
 longer counts as a range. If the subscriber has none of the publisher's partitions, nothing tells such rows from replicated ones, and a copy deletes
 them like any row that was inserted locally into a replicated table.
 
-**Open.** `staging/copy_empties_loaded_local_partition` passes with a default partition, and still fails with `VARIANT=plain`.
+A [later fix](bug-local-partition-emptied.md) removed that limit.
 
 **Removed stop.** A root that the operator has provided is now copied automatically when `publish_via_partition_root` is switched on, if each
 partition is replicated, fully published and not retired. That copy also replaces rows that were written locally into those partitions. The scenario

@@ -26,5 +26,4 @@ So it does if the operator created, filled and attached the partition in one tra
 
 **Scripts** of the later independent tests, by models: `clients/rewrite_empties_local_partition`, `owners/upgraded_partition_counts_as_local`.
 
-**Open.** `owners/restore_lets_truncate_empty_local_partition` and `followups/upgrade_lets_truncate_empty_local_partition` show these two limits.
-Neither has a fix. The second follows from the migration's rule, which cannot tell an operator's partition from one that 0.3.0 created.
+A [later fix](bug-local-partition-emptied.md) replaced this rule, and removed both limits.

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,7 +56,10 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 			}
 			continue
 		}
-		if err = e.requireRemovable(change, table, removal, condition); err != nil {
+		if err = e.requireRemovable(change, table, removal, condition); err == nil {
+			err = e.requireNoLocalPartition(table, removal, condition)
+		}
+		if err != nil {
 			return err
 		}
 		if removal.Kind == schema.RemovalRewritten {
@@ -79,6 +83,23 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 		changed.refill = &refill{condition: strings.Join(mergedConditions, " OR ")}
 	}
 	return nil
+}
+
+// requireNoLocalPartition refuses a removal that would delete rows of the subscriber's own from another partition than its counterpart.
+func (e rowRemover) requireNoLocalPartition(root *ddl.Table, removal schema.Removal, condition string) error {
+	if root.PartitionStrategy == 0 || e.isCopyRequested(root.Name) {
+		return nil
+	}
+	counterpartName := cmp.Or(removal.FormerName, removal.Partition)
+	tables, err := e.readTables(counterpartName)
+	if err != nil {
+		return err
+	}
+	var counterpartOID pg.OID
+	if counterpart := tables[counterpartName]; counterpart != nil {
+		counterpartOID = counterpart.OID
+	}
+	return target.ConvertRaisedFailure(e.store.RequireNoLocalPartition(e.sessionContext, root.OID, condition, counterpartOID))
 }
 
 // requireNoDetachedValues refuses to delete the subscriber-only values of a partition whose rows a copy or SET LOGGED will restore.

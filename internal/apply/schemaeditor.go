@@ -5,7 +5,6 @@ import (
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
@@ -158,9 +157,6 @@ func (e schemaEditor) applyTableChange(change *schema.TableChange, allChanges []
 	if err = columnEditor(e).nameColumns(change, changed); err != nil {
 		return err
 	}
-	if err = e.requireNoLocalPartition(change, table); err != nil {
-		return err
-	}
 	if len(change.Removals) > 0 {
 		if err = rowRemover(e).removeRows(change, changed); err != nil {
 			return err
@@ -191,18 +187,6 @@ func (e schemaEditor) applyTableChange(change *schema.TableChange, allChanges []
 		return err
 	}
 	return columnEditor(e).recordNewColumns(change, existing)
-}
-
-// requireNoLocalPartition refuses a removal of all rows while a partition has rows of the subscriber's own.
-func (e schemaEditor) requireNoLocalPartition(change *schema.TableChange, table *ddl.Table) error {
-	removesAllRows := slices.ContainsFunc(change.Removals, func(removal schema.Removal) bool {
-		isKept := removal.IsUnpublished || e.keepsPartitions() && (removal.Kind == schema.RemovalDropped || removal.Kind == schema.RemovalDetached)
-		return removal.Bound != nil && len(removal.Bound.Terms) == 0 && !isKept
-	})
-	if !removesAllRows || table.PartitionStrategy == 0 || e.isCopyRequested(table.Name) {
-		return nil
-	}
-	return target.ConvertRaisedFailure(e.store.RequireNoLocalPartition(e.sessionContext, table.OID))
 }
 
 // createTable creates the table of a change. It returns that table if its columns are those of its parent, and

@@ -239,9 +239,12 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	}
 	insert := pg.QuoteLiteral(target.NewCopyGenerator(destination).GetInsertSQL(rows))
 	insertCall := "execute_bulk(" + insert + ")"
-	analyze := ""
+	finish := ""
+	if target.NewCopyGenerator(destination).IsPartitioned() {
+		finish = "PERFORM pgfanout.accept_partitions(" + getRegclassSQL(table.source.Name) + ");"
+	}
 	if table.staging.RowCount >= minLargeRowCount {
-		analyze = "PERFORM pgfanout.analyze_table(" + getRegclassSQL(table.source.Name) + ");"
+		finish += "PERFORM pgfanout.analyze_table(" + getRegclassSQL(table.source.Name) + ");"
 		// A trigger may need the indexes.
 		if !destination.IsSequential && index < maxRebuildTableCount {
 			insertCall = "insert_and_rebuild(" + getRegclassSQL(table.source.Name) + ", " + insert + ")"
@@ -249,7 +252,7 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	}
 	return getBlockSQL(fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF %t OR %s THEN %s ELSE PERFORM pgfanout.%s; END IF; %s",
 		getRegclassSQL(table.source.Name), table.model.OID, table.hasKeyChanges, destination.ConfineCondition("EXISTS (SELECT FROM "+destination.GetSQLName()+")"),
-		merge.String(), insertCall, analyze))
+		merge.String(), insertCall, finish))
 }
 
 // GetRowCountCheckSQL returns the statement that fails unless an installed table has as many rows as were staged, apart

@@ -15,8 +15,8 @@ import (
 )
 
 // listLocalPartitions returns a condition for each partition of destination that only the subscriber has. It selects the
-// rows of the alias t that the subscription cannot have written there: those that the partition had when it was attached,
-// and those outside all of the publisher's explicit bounds. A requested copy may replace them, and so has no such condition.
+// rows of the alias t that the subscription cannot have written there: all of a partition that is not accepted, those that
+// it had when it was attached, and those outside all of the publisher's explicit bounds. A requested copy may replace them, and so has no such condition.
 func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table *stagedTable, destination *target.Table) (conditions []string, err error) {
 	if r.policy.IsRequested(table.source.Name) || !target.NewCopyGenerator(destination).IsPartitioned() {
 		return nil, nil
@@ -42,7 +42,7 @@ func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table 
 		if leaf.IsRecorded || isPublished[leaf.TableName] {
 			continue
 		}
-		condition := fmt.Sprintf("pg_catalog.age(t.xmin) >= pg_catalog.age('%d'::pg_catalog.xid)", leaf.AttachmentXID)
+		condition := fmt.Sprintf("%s OR pg_catalog.age(t.xmin) >= pg_catalog.age('%d'::pg_catalog.xid)", leaf.LocalRowCondition, leaf.AttachmentXID)
 		if followsRanges {
 			condition += " OR (" + publishedRanges + ") IS NOT TRUE"
 		}

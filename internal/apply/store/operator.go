@@ -96,8 +96,9 @@ func (s *Store) AddTables(ctx context.Context, names ...schema.TableName) error 
 	for index, name := range names {
 		quotedNames[index] = name.Quote()
 	}
-	_, err := s.Conn.Exec(ctx, `INSERT INTO pgfanout.replicated_tables SELECT $1, table_oid
-		FROM unnest($2::text[]) name, pg_catalog.to_regclass(name) table_oid WHERE table_oid IS NOT NULL ON CONFLICT DO NOTHING`, s.ID, quotedNames)
+	_, err := s.Conn.Exec(ctx, `WITH added AS (INSERT INTO pgfanout.replicated_tables SELECT $1, table_oid
+			FROM unnest($2::text[]) name, pg_catalog.to_regclass(name) table_oid WHERE table_oid IS NOT NULL ON CONFLICT DO NOTHING RETURNING table_oid)
+		SELECT pgfanout.add_unrecorded_partitions(table_oid) FROM added`, s.ID, quotedNames)
 	return err
 }
 

@@ -62,7 +62,7 @@ func (id ID) GetCopyRecordSQL(regclassSQL string, isFullyPublished bool) string 
 	return fmt.Sprintf(`PERFORM pgfanout.claim_keys(ARRAY(WITH RECURSIVE tree (member) AS (SELECT %s::oid UNION ALL
 				SELECT pg_catalog.unnest(ARRAY(SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = member))
 				FROM tree WHERE pg_catalog.pg_partition_root(member) IS NOT NULL)
-			SELECT 'table ' || member FROM tree)), pgfanout.accept_table(%[1]s), pgfanout.accept_partitions(%[1]s);
+			SELECT 'table ' || member FROM tree)), pgfanout.accept_table(%[1]s);
 		IF pgfanout.find_other_writer(%s) IS NOT NULL THEN RAISE object_in_use USING MESSAGE = 'another subscription writes the table'; END IF;
 		INSERT INTO pgfanout.replicated_tables VALUES (%[2]s) ON CONFLICT DO NOTHING;
 		DELETE FROM pgfanout.retained_rows WHERE (subscription_id, table_oid) = (%[2]s);
@@ -88,13 +88,16 @@ type Leaf struct {
 	schema.TableName
 	IsRecorded    bool  // it is or was a table of the subscription
 	AttachmentXID int64 // of the transaction that has put it below its root
+	// LocalRowCondition selects the rows that may be the subscriber's own. It is "false" if the leaf is accepted.
+	LocalRowCondition string
 }
 
 // ListLeaves returns the leaves of a partitioned table. It takes no lock on them.
 func (id ID) ListLeaves(ctx context.Context, conn *pgx.Conn, root pg.OID) ([]Leaf, error) {
 	rows, _ := conn.Query(ctx, `SELECT member::oid, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = relnamespace), relname::text,
 			(pgfanout.get_ownership($1, member)).id IS NOT NULL OR (SELECT true FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = member) IS TRUE,
-			attachment_xid::text::int8
+			attachment_xid::text::int8,
+			CASE WHEN pgfanout.get_partition_state(member) = 'accepted' THEN 'false' ELSE pgfanout.format_local_row_condition(member, attachment_xid) END
 		FROM pgfanout.list_descendants($2::oid), LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = member OFFSET 0) leaf`, id, root) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Leaf])
 }

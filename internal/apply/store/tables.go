@@ -80,15 +80,16 @@ func (s *Store) IsTableReplaced(ctx context.Context, table, publisherOID pg.OID)
 	return isReplaced, err
 }
 
-// HasLocalPartition reports whether the subscriber has attached a partition with rows of its own to a partitioned table.
+// HasLocalPartition reports whether a partition of a partitioned table may have rows of the subscriber's own.
 func (s *Store) HasLocalPartition(ctx context.Context, root pg.OID) (exists bool, err error) {
 	err = s.Conn.QueryRow(ctx, "SELECT pgfanout.find_local_partition($1::oid) IS NOT NULL", root).Scan(&exists)
 	return exists, err
 }
 
-// RequireNoLocalPartition raises a failure if HasLocalPartition would report true. All rows of root must be removed next.
-func (s *Store) RequireNoLocalPartition(ctx context.Context, root pg.OID) error {
-	_, err := s.Conn.Exec(ctx, "SELECT pgfanout.require_no_local_partition($1::oid)", root)
+// RequireNoLocalPartition raises a failure if HasLocalPartition would report true for the rows that satisfy condition, which
+// must be removed next. It ignores the partition counterpart, which may be 0.
+func (s *Store) RequireNoLocalPartition(ctx context.Context, root pg.OID, condition string, counterpart pg.OID) error {
+	_, err := s.Conn.Exec(ctx, "SELECT pgfanout.require_no_local_partition($1::oid, $2, $3::oid)", root, condition, counterpart)
 	return err
 }
 

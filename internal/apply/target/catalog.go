@@ -238,6 +238,8 @@ type definition struct {
 	typeFingerprints   []fingerprintRow // of the composite types that the columns contain
 	partiallyPublished []memberRow
 	guardStatements    []string
+	undecidedLeaves    []memberRow
+	partitionRecordSQL string // "" without undecidedLeaves
 	defaults           []defaultRow
 	ownerCode          []ownerCodeRow
 	executor           executor
@@ -257,7 +259,8 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		for index := range names {
 			definitions[index] = &definition{}
 		}
-		var isInstalled bool
+		var isInstalled, hasPartitionRecords bool
+		batch.Queue(hasPartitionRecordsSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&hasPartitionRecords) })
 		batch.Queue(isInstalledSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&isInstalled) })
 		queueRelations(batch, names, func(index int, row relationRow) { definitions[index].relation = row })
 		if err := conn.SendBatch(ctx, batch).Close(); err != nil {
@@ -277,6 +280,9 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		queueTableRows(batch, typeFingerprintsSQL, definitions, func(d *definition) *[]fingerprintRow {
 			return selectIf(isInstalled && d.relation.HasExpressions, &d.typeFingerprints)
 		})
+		queueTableRows(batch, undecidedLeavesSQL, definitions, func(d *definition) *[]memberRow {
+			return selectIf(hasPartitionRecords && d.relation.IsPartitioned, &d.undecidedLeaves)
+		})
 		queueTableRows(batch, partialPublicationSQL, definitions, func(d *definition) *[]memberRow {
 			return selectIf(isInstalled && d.relation.MayBePublished, &d.partiallyPublished)
 		})
@@ -285,6 +291,7 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		}
 		for index, d := range definitions {
 			d.addGuards(names[index])
+			d.addPartitionRecordSQL()
 			for _, row := range d.memberFingerprints {
 				d.fingerprint += row.Fingerprint + row.IndirectFingerprint
 			}

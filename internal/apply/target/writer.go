@@ -61,6 +61,7 @@ func (w *Writer) FinishTransaction() {
 	w.finishTimeOffsets()
 	w.fireConfinedTriggers(false) // catalog facts exclude events, unless the code has created a trigger
 	w.hasPrivilegedEvents = false
+	w.queuePartitionRecords()
 	w.finishGuards()
 }
 

@@ -29,12 +29,14 @@ CREATE OR REPLACE FUNCTION pgfanout.delete_dangling_records(own_id bigint) RETUR
 SET search_path = pg_catalog, pg_temp SET enable_seqscan = on SET jit = off AS $$
     WITH dangling AS MATERIALIZED (SELECT table_oid FROM (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = own_id
                 UNION SELECT table_oid FROM pgfanout.owned_objects WHERE subscription_id = own_id AND table_oid IS NOT NULL
-                UNION TABLE pgfanout.accepted_partitions UNION TABLE pgfanout.followed_children) r
+                UNION TABLE pgfanout.accepted_partitions UNION TABLE pgfanout.shared_partitions UNION TABLE pgfanout.unrecorded_partitions UNION TABLE pgfanout.followed_children) r
             WHERE CASE WHEN (SELECT true FROM pg_class WHERE oid = r.table_oid) THEN false
                 ELSE NOT EXISTS (SELECT FROM pgfanout.table_files WHERE subscription_id = own_id AND recorded_oid = r.table_oid) END),
         tables AS (DELETE FROM pgfanout.replicated_tables WHERE subscription_id = own_id AND table_oid = ANY (ARRAY(TABLE dangling))),
         children AS (DELETE FROM pgfanout.followed_children WHERE table_oid = ANY (ARRAY(TABLE dangling))),
-        partitions AS (DELETE FROM pgfanout.accepted_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling)))
+        accepted AS (DELETE FROM pgfanout.accepted_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling))),
+        shared AS (DELETE FROM pgfanout.shared_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling))),
+        unrecorded AS (DELETE FROM pgfanout.unrecorded_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling)))
     DELETE FROM pgfanout.owned_objects WHERE subscription_id = own_id
         AND (table_oid = ANY (ARRAY(TABLE dangling)) OR type_oid IS NOT NULL AND (SELECT true FROM pg_type WHERE oid = type_oid) IS NULL)
 $$;

@@ -78,11 +78,15 @@ DECLARE
 BEGIN
     PERFORM set_config('synchronous_commit', 'off', true);
     -- An accepted table that has replaced a replicated one is replicated too.
-    INSERT INTO pgfanout.replicated_tables SELECT DISTINCT id, a.table_oid
-    FROM pgfanout.accepted_tables a JOIN pg_class c ON c.oid = a.table_oid JOIN pg_namespace n ON n.oid = c.relnamespace
-        JOIN pgfanout.table_files f ON (f.subscription_id, f.namespace_name, f.table_name) = (id, n.nspname, c.relname) AND f.table_oid <> a.table_oid
-    WHERE NOT EXISTS (SELECT FROM pgfanout.replicated_tables r WHERE r.subscription_id = id AND r.table_oid = a.table_oid)
-        AND pgfanout.find_other_writer(id, a.table_oid) IS NULL ON CONFLICT DO NOTHING;
+    FOR successor IN INSERT INTO pgfanout.replicated_tables SELECT DISTINCT id, a.table_oid
+        FROM pgfanout.accepted_tables a JOIN pg_class c ON c.oid = a.table_oid JOIN pg_namespace n ON n.oid = c.relnamespace
+            JOIN pgfanout.table_files f ON (f.subscription_id, f.namespace_name, f.table_name) = (id, n.nspname, c.relname) AND f.table_oid <> a.table_oid
+        WHERE NOT EXISTS (SELECT FROM pgfanout.replicated_tables r WHERE r.subscription_id = id AND r.table_oid = a.table_oid)
+            AND pgfanout.find_other_writer(id, a.table_oid) IS NULL ON CONFLICT DO NOTHING RETURNING table_oid
+    LOOP
+        PERFORM pgfanout.add_unrecorded_partitions(successor);
+    END LOOP;
+    PERFORM pgfanout.classify_unrecorded_partitions(id);
     UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND is_unlogged AND NOT is_truncated
         AND (id, 'unlogged table') NOT IN (TABLE pgfanout.unlogged_markers);
     -- One snapshot shows an applier's DDL together with its row in accepted_tables.

@@ -21,40 +21,6 @@ SET search_path = pg_catalog, pg_temp AS $$
     SELECT pgfanout.raise_failure(code, (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname, cause, repair_sql) FROM pg_class WHERE oid = failed
 $$;
 
--- Declares that all rows in the present partitions of a table are the publisher's.
-CREATE OR REPLACE FUNCTION pgfanout.accept_partitions(root regclass) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    INSERT INTO pgfanout.accepted_partitions SELECT member FROM pgfanout.list_descendants(root)
-    WHERE NOT EXISTS (SELECT FROM pgfanout.accepted_partitions WHERE table_oid = member OFFSET 0)
-$$;
-
--- A partition that the subscriber has attached with rows that it still has, or NULL.
-CREATE OR REPLACE FUNCTION pgfanout.find_local_partition(root regclass) RETURNS regclass LANGUAGE plpgsql AS $$
-DECLARE
-    leaf record;
-    queried regclass;
-    has_rows boolean;
-BEGIN
-    FOR leaf IN SELECT * FROM pgfanout.list_descendants(root) WHERE NOT EXISTS (SELECT FROM pgfanout.accepted_partitions WHERE table_oid = member)
-        AND NOT EXISTS (SELECT FROM pgfanout.owned_objects WHERE table_oid = member) AND member NOT IN (SELECT table_oid FROM pgfanout.replicated_tables)
-    LOOP
-        -- The role may have privileges on the root alone.
-        queried := CASE WHEN pg_catalog.has_table_privilege(leaf.member, 'SELECT') AND NOT pg_catalog.row_security_active(leaf.member) THEN leaf.member ELSE root END;
-        has_rows := pgfanout.has_matching_rows(queried, pg_catalog.format('SELECT FROM %s WHERE tableoid = %L AND pg_catalog.age(xmin) >= pg_catalog.age(%L::pg_catalog.xid)',
-            queried, leaf.member::oid, leaf.attachment_xid));
-        IF has_rows THEN RETURN leaf.member; END IF;
-    END LOOP;
-    RETURN NULL;
-END $$;
-
--- Precedes the removal of all rows of a partitioned table.
-CREATE OR REPLACE FUNCTION pgfanout.require_no_local_partition(root regclass) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    PERFORM pgfanout.raise_table_failure('retained_rows', root, 'the publisher has replaced or removed all of its rows, but the subscriber has attached the partition '
-            || (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, leaf, 0)).identity || ' with rows that may be its own',
-        pg_catalog.format('SELECT pgfanout.accept_partitions(%s::oid)', root::oid)) FROM pgfanout.find_local_partition(root) leaf WHERE leaf IS NOT NULL;
-    PERFORM pgfanout.accept_partitions(root);
-END $$;
-
 -- Precedes a TRUNCATE.
 CREATE OR REPLACE FUNCTION pgfanout.require_no_retained_rows(truncated regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
