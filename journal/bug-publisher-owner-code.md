@@ -17,5 +17,16 @@ superuser needs membership in the owner of a table with such a function.
 A `COPY` of 3 million rows of four columns to `/dev/null` took 1.2 to 1.4 s directly, and 2.5 to 2.6 s through the function (PostgreSQL 18, three
 alternating runs on a busy machine). The backend used 3.5 MiB of private memory afterwards.
 
-**Rejected or open:** `RESET ROLE` undoes `SET ROLE`. The owner's function alone fails under `FORCE ROW LEVEL SECURITY`. For a role that
-cannot become the owner, an index that is created between the check and the plan of a range is missed.
+**Rejected or open:** `RESET ROLE` undoes `SET ROLE`. The owner's function alone fails under `FORCE ROW LEVEL SECURITY`.
+
+## An index that is created between the check and the plan
+
+`new_index_runs_owner_function` shows it. It affects only the queries that are not confined although their table's owner is less privileged.
+
+**Fixed** for a superuser from PostgreSQL 17: an `ALWAYS` or `REPLICA` event trigger no longer prevents the confinement, because `event_triggers = off`
+disables it. See `TestSuperuserIsConfinedBesideEventTrigger`.
+
+**Open** for a role that lacks the grants to confine a query, and for such a trigger before 17. No check can be final there. The planner reads the current
+indexes and statistics objects, and only a lock of at least `SHARE UPDATE EXCLUSIVE` excludes `CREATE STATISTICS`, which a role with only `SELECT` cannot take.
+A second check after the lock would pass the script, but an owner who creates and drops a statistics object in a loop would still win. Refusing all such
+tables would stop the documented role. The grants close the gap.

@@ -50,6 +50,9 @@ type Filter struct {
 	isFixed   bool   // Schema messages do not change state
 	stableLSN pg.LSN // the end of the last entry for which MayAffectOtherTables holds, or 0
 
+	// wideningLSN is at or above the entries that have put earlierTargets in force.
+	wideningLSN pg.LSN
+
 	handleRowBlock RowBlockHandler // may be nil
 	isNarrowed     map[pg.OID]bool // see ReportRejectedChanges
 

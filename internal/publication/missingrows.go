@@ -35,7 +35,7 @@ func (f *Filter) FindSource(oid pg.OID) (*Table, Source) {
 }
 
 func (f *Filter) processChangedTables(dst []byte, message entry.Message) ([]byte, error) {
-	if f.getEntryKind() != entry.Commit && f.details.change == nil && len(f.state.Relations.ListPendingDetaches()) == 0 {
+	if f.getEntryKind() != entry.Commit && f.details.change == nil && len(f.state.Relations.ListPendingDetaches())+len(f.earlierTargets) == 0 {
 		return dst, nil
 	}
 	tables, err := entry.ParseChangedTables(message)

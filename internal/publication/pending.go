@@ -2,6 +2,7 @@ package publication
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -140,6 +141,49 @@ func (f *Filter) holdForWidening(dst []byte, r *route) []byte {
 	return f.appendHold(dst, r.target.Table.Name, "a change cannot be delivered under its earlier row filter")
 }
 
+// checkPreparedCrossings ends a CommitPrepared entry. It holds the stream if the subscriber may have prepared an UPDATE as a
+// DELETE before a widening, for which processIdentityUpdate would have held it afterwards.
+func (f *Filter) checkPreparedCrossings(dst []byte) ([]byte, error) {
+	var widened *route
+	routes := map[schema.TableID]*route{}
+	selectWidened := func(table *schema.Table) bool {
+		member, isPublished := f.slice.findMember(table.OID)
+		if !isPublished || f.earlierTargets[member.target.Table.Name] == nil {
+			return false
+		}
+		if routes[table.ID] == nil {
+			routes[table.ID] = f.getMemberInForce(member).target.newRoute(member.source, table, false)
+		}
+		widened = routes[table.ID]
+		return f.hasEarlierFilter(widened)
+	}
+	if f.getHeader().PrepareLSN > f.wideningLSN || !slices.ContainsFunc(f.details.changedTables, func(oid pg.OID) bool {
+		table := f.state.Relations.Get(oid).Table
+		return table != nil && selectWidened(table)
+	}) {
+		return dst, nil
+	}
+	errCrossing := errors.New("an UPDATE leaves only the earlier row filter")
+	err := f.visitEntry(func(message entry.Message, table *schema.Table) error {
+		if message.GetKind() != entry.MessageUpdate || !selectWidened(table) || widened.update.predicate == nil {
+			return nil
+		}
+		row, err := entry.ParseRow(message)
+		if err != nil || len(row.Old) == 0 {
+			return err
+		}
+		wasMatch, _ := widened.update.predicate.Evaluate(row.Old) // the Prepare entry has reported an error
+		if isMatch, err := widened.update.predicate.Evaluate(row.New); wasMatch && (err != nil || !isMatch) && f.mayMatchLaterFilter(widened, row.New) {
+			return errCrossing
+		}
+		return nil
+	})
+	if errors.Is(err, errCrossing) || errors.Is(err, ErrMissingRows) {
+		return f.holdForWidening(dst, widened), nil
+	}
+	return dst, err
+}
+
 // findOmissionConflict tells why readers would notice, after the open entry's change, that the changes of an excluded
 // target are omitted. It returns "" if they would not.
 func (d *changeDescriber) findOmissionConflict(target *Table) string {
@@ -176,8 +220,9 @@ func (d *changeDescriber) findOmissionConflict(target *Table) string {
 }
 
 // KeepEarlierTarget resumes entry.CopyModeWiden: the filter passes the rows and columns that the named
-// target had in earlierState. Call it between entries.
-func (f *Filter) KeepEarlierTarget(name schema.TableName, earlierState *schema.State) {
+// target had in earlierState, which precedes the entry at lsn. Call it between entries.
+func (f *Filter) KeepEarlierTarget(name schema.TableName, earlierState *schema.State, lsn pg.LSN) {
+	f.wideningLSN = max(f.wideningLSN, lsn)
 	earlier := newSlice()
 	earlier.addTargets(earlierState, f.publications)
 	f.earlierTargets[name] = earlier.byName[name]

@@ -122,6 +122,9 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 			f.omitRows(target)
 		default:
 			mode := f.chooseCopyMode(previous, target, change)
+			if mode == entry.CopyModeWiden {
+				f.wideningLSN = f.getHeader().LSN
+			}
 			requireCopies = append(requireCopies, func(dst []byte) []byte { return f.requireCopyInMode(dst, target, reason, isSafe, mode) })
 		}
 	}
@@ -279,6 +282,9 @@ func (f *Filter) finishDetails(dst []byte) (_ []byte, err error) {
 	}
 	if err == nil && f.getEntryKind() == entry.CommitPrepared && f.VisitStates != nil {
 		dst, err = f.checkDetachedWrites(dst)
+	}
+	if err == nil && f.getEntryKind() == entry.CommitPrepared && f.EntryReader != nil {
+		dst, err = f.checkPreparedCrossings(dst)
 	}
 	if f.details.committedState != nil {
 		f.state = f.details.committedState

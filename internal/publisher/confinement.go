@@ -21,6 +21,9 @@ type Confinement struct {
 	role string // quoted
 }
 
+// canDisableTriggersSQL is true if the session can disable every event trigger, which takes PostgreSQL 17.
+const canDisableTriggersSQL = `current_setting('event_triggers', true) IS NOT NULL AND current_setting('is_superuser')::bool`
+
 // confinementSQL selects the role that a query of table $1 runs as, the grants that the session lacks to confine it, and one function
 // that a less privileged role owns. Of several owners it prefers one whose privileges all the others have, and then that of table $1.
 const confinementSQL = `WITH RECURSIVE descendants AS (
@@ -60,7 +63,8 @@ const confinementSQL = `WITH RECURSIVE descendants AS (
 				THEN format('GRANT SET ON PARAMETER session_replication_role TO %I', current_user) END) END,
 		coalesce((SELECT min(oid::regprocedure::text) FROM functions), ''), quote_ident(current_user), $1::regclass::text
 	FROM chosen
-	WHERE EXISTS (TABLE functions) OR NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') AND starts_with(evtevent, 'ddl_command'))`
+	WHERE EXISTS (TABLE functions) OR ` + canDisableTriggersSQL + `
+		OR NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') AND starts_with(evtevent, 'ddl_command'))`
 
 // ChooseConfinement returns the confinement for the queries of a table and its partitions. If conn's role lacks a
 // grant for that, it refuses only a table that has such code.
@@ -102,15 +106,24 @@ func (c Confinement) explainQuery(ctx context.Context, conn *pgx.Conn, query str
 }
 
 func (c Confinement) runFunction(ctx context.Context, conn *pgx.Conn, query, definition string, run func() error) error {
-	err := RunAndUnlock(ctx, conn, func() error {
-		if err := c.createFunction(ctx, conn, query, definition); err != nil {
-			return err
+	attempt := func(settingsSQL string) error {
+		return RunAndUnlock(ctx, conn, func() error {
+			if err := c.createFunction(ctx, conn, query, definition); err != nil {
+				return err
+			}
+			if _, err := conn.Exec(ctx, "SET LOCAL constraint_exclusion = off; SET LOCAL transaction_read_only = on; "+settingsSQL); err != nil {
+				return err
+			}
+			return run()
+		})
+	}
+	err := attempt("")
+	if isUnresolvedInFunction(err) { // only the planner calls such a function, so run has received no row
+		if err = attempt(c.buildSearchPathSQL()); isUnresolvedInFunction(err) {
+			err = fmt.Errorf("%w; a function of an index, statistics object or partition key needs a schema that its search_path lacks: "+
+				"qualify that name, or run ALTER FUNCTION ... SET search_path", err)
 		}
-		if _, err := conn.Exec(ctx, "SET LOCAL constraint_exclusion = off; SET LOCAL transaction_read_only = on"); err != nil {
-			return err
-		}
-		return run()
-	})
+	}
 	if c.role == "" || conn.IsClosed() {
 		return err
 	}
@@ -134,9 +147,10 @@ func (c Confinement) createFunction(ctx context.Context, conn *pgx.Conn, query, 
 	if len(columns) > 0 {
 		view += " (" + strings.Join(columns, ", ") + ")"
 	}
-	// The setting keeps the publisher's event triggers from firing.
+	// The settings keep the publisher's event triggers from firing.
 	return conn.PgConn().Exec(ctx, fmt.Sprintf(`
 		SELECT set_config('session_replication_role', 'replica', true) WHERE has_parameter_privilege('session_replication_role', 'SET');
+		SELECT set_config('event_triggers', 'off', true) WHERE `+canDisableTriggersSQL+`;
 		CREATE TEMPORARY VIEW %s AS %s; GRANT SELECT ON pg_temp.pgfanout_rows TO %s;
 		CREATE FUNCTION pg_temp.pgfanout_read() RETURNS %s SECURITY DEFINER; GRANT EXECUTE ON FUNCTION pg_temp.pgfanout_read() TO PUBLIC;
 		ALTER FUNCTION pg_temp.pgfanout_read() OWNER TO %[3]s`, view, query, c.role, definition)).Close()

@@ -57,3 +57,52 @@ func TestOwnerCodeRunsAsOwner(t *testing.T) {
 		})
 	}
 }
+
+// copyTable returns the result of a copy of public.item in a new session.
+func copyTable(t *testing.T, server *pgserver.Server, query string) (output string, err error) {
+	t.Helper()
+	ctx, conn := t.Context(), server.ConnectForTest(t, "postgres")
+	table := &schema.Table{Name: schema.TableName{Namespace: "public", Name: "item"}}
+	requireEqual(t, "OID", nil, conn.QueryRow(ctx, "SELECT 'item'::regclass::oid::int8").Scan(&table.OID), nil)
+	exported, err := ExportSnapshot(ctx, server.ConnectForTest(t, "postgres"))
+	requireEqual(t, "snapshot", nil, err, nil)
+	pgserver.MustExec(t, conn, "SET search_path = pg_catalog")
+	var buffer bytes.Buffer
+	err = CopyScan(ctx, conn, exported.Name, Scan{Table: table, LeafOIDs: []pg.OID{table.OID}}, query, &buffer)
+	return buffer.String(), err
+}
+
+func TestIndexFunctionWithUnqualifiedName(t *testing.T) {
+	t.Parallel()
+	server := pgserver.StartForTest(t, pgserver.Options{Version: 15})
+	admin := server.ConnectForTest(t, "postgres")
+	pgserver.MustExec(t, admin, `CREATE ROLE app; CREATE ROLE other; CREATE SCHEMA tools; GRANT USAGE ON SCHEMA tools TO PUBLIC; SET search_path = public, tools;
+		CREATE FUNCTION tools.fold(text) RETURNS text IMMUTABLE RETURN lower($1); CREATE FUNCTION strip(text) RETURNS text IMMUTABLE RETURN btrim($1);
+		CREATE FUNCTION normalize_name(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT fold(strip($1))';
+		CREATE TABLE item (name text); INSERT INTO item VALUES ('expected'); CREATE INDEX ON item (normalize_name(name))`)
+	for _, step := range []struct {
+		sql       string
+		isRefused bool
+	}{
+		{"SELECT", false},
+		{"GRANT CREATE ON SCHEMA public TO other", true},
+		{"ALTER TABLE item OWNER TO app", false},
+		{"GRANT CREATE ON SCHEMA tools TO other", true},
+		{"ALTER FUNCTION normalize_name SET search_path = public, tools", false},
+	} {
+		pgserver.MustExec(t, admin, step.sql)
+		output, err := copyTable(t, server, "SELECT name FROM ONLY public.item")
+		hasRemedy := strings.Contains(fmt.Sprint(err), "ALTER FUNCTION ... SET search_path")
+		requireEqual(t, fmt.Sprintf("rows and remedy after %s, with error %v", step.sql, err), []any{!step.isRefused, step.isRefused}, []any{strings.Contains(output, "expected"), hasRemedy}, nil)
+	}
+}
+
+func TestSuperuserIsConfinedBesideEventTrigger(t *testing.T) {
+	t.Parallel()
+	server := pgserver.StartForTest(t, pgserver.Options{Version: 18})
+	pgserver.MustExec(t, server.ConnectForTest(t, "postgres"), `CREATE ROLE app; CREATE TABLE item AS SELECT 1 AS id; ALTER TABLE item OWNER TO app;
+		CREATE FUNCTION reject_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'DDL'; END $$;
+		CREATE EVENT TRIGGER reject_ddl ON ddl_command_start EXECUTE FUNCTION reject_ddl(); ALTER EVENT TRIGGER reject_ddl ENABLE ALWAYS`)
+	output, err := copyTable(t, server, "SELECT 'role ' || current_user FROM ONLY public.item")
+	requireEqual(t, "the query runs as the owner", true, strings.Contains(output, "role app"), err)
+}

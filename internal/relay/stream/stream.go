@@ -174,7 +174,7 @@ func (o *Options) newFilter(ctx context.Context, state *schema.State) (*publicat
 			}
 			earlierStates[pending.LSN] = earlierState
 		}
-		filter.KeepEarlierTarget(pending.Table, earlierStates[pending.LSN])
+		filter.KeepEarlierTarget(pending.Table, earlierStates[pending.LSN], pending.LSN)
 	}
 	filter.SetExcluded(omitted)
 	return filter, nil
