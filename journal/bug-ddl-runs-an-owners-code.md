@@ -17,4 +17,8 @@ needs (`owners/partition_of_applier_blocks_type_change`, `owners/type_of_new_sch
 `executeScan` now repeats it with the applier's role. The strict `search_path` also broke `verify` and `ADD COLUMN` of a domain
 (`owners/index_function_blocks_queries`, `owners/domain_function_blocks_copy`); both now get the user's.
 
-**Open.** `ADD COLUMN` evaluates a domain's constraints with the applier's role. A table with functions still blocks if its owner lacks such a privilege.
+**New types.** A review of that fix, by a model, found that `ADD COLUMN` evaluated a domain's constraints with the applier's role. So did a conversion to a domain
+in a table of a privileged owner. A statement now lists its new types, and if a less privileged role controls their code, it is confined or refused as the table's writes will be.
+That replaced the search for any domain with such code. The first two scenarios of `ddl_code.txt` show it.
+
+**Limit.** A table with functions still blocks if its owner lacks such a privilege.

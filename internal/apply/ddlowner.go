@@ -14,23 +14,44 @@ import (
 
 // A query of a table, and DDL that validates or converts its rows, evaluate expressions of its owner. They run as that role.
 
-func (e *ddlRunner) loadOwner(table pg.OID) (*target.Table, error) {
-	var name schema.TableName
-	err := sqlconn.RunInTransaction(e.sessionContext, e.store.Conn, "", func() error {
+func (e *ddlRunner) readTableName(table pg.OID) (name schema.TableName, err error) {
+	err = sqlconn.RunInTransaction(e.sessionContext, e.store.Conn, "", func() error {
 		return e.store.Conn.QueryRow(e.sessionContext, "SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text FROM pg_class WHERE oid = $1", table).
 			Scan(&name.Namespace, &name.Name)
 	})
+	return name, err
+}
+
+func (e *ddlRunner) loadOwner(table pg.OID) (*target.Table, error) {
+	name, err := e.readTableName(table)
 	if err != nil {
 		return nil, err
 	}
 	return target.LoadOwner(e.sessionContext, e.store.Conn, name)
 }
 
-// executeScan is ddl.Execute as the owner of statement.ScannedTable. If the table calls no function and that role lacks a
+// loadOwnerForTypes returns nil unless a less privileged role controls code of statement.NewTypes.
+func (e *ddlRunner) loadOwnerForTypes(statement ddl.Statement) (*target.Table, error) {
+	if statement.NewTypes == nil {
+		return nil, nil
+	}
+	name, err := e.readTableName(statement.AlteredTable)
+	if err != nil {
+		return nil, err
+	}
+	return target.LoadOwnerForTypes(e.sessionContext, e.store.Conn, statement.AlteredTable, name, statement.NewTypes)
+}
+
+// executeScan is ddl.Execute as the owner of statement.ScannedTable. If neither the table nor a new type calls a function and that role lacks a
 // privilege, such as the ownership of a partition, the applier's role runs the statement.
 func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error) {
 	execute := func(sql string, ignoredStates ...string) (error, error) {
 		return ddl.Execute(e.sessionContext, e.store.Conn, ddl.Statement{SQL: sql, IgnoredStates: slices.Concat(statement.IgnoredStates, ignoredStates)})
+	}
+	if owner, err := e.loadOwnerForTypes(statement); err != nil {
+		return nil, err
+	} else if owner != nil {
+		return execute(owner.ConfineStatement(statement.SQL, false))
 	}
 	if statement.ScannedTable == 0 && statement.AddsCode {
 		return execute("SELECT pgfanout.execute_with_user_search_path(" + pg.QuoteLiteral(statement.SQL) + ", false)")
@@ -56,27 +77,14 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 	if _, err = e.store.Conn.Exec(e.sessionContext, "LOCK TABLE "+owner.Source.Name.Quote()+" IN SHARE UPDATE EXCLUSIVE MODE"); err != nil {
 		return nil, err
 	}
-	var hasDomainCode bool
-	err = sqlconn.RunInTransaction(e.sessionContext, e.store.Conn, "SET LOCAL search_path = pg_catalog", func() error {
-		return e.store.Conn.QueryRow(e.sessionContext, domainCodeQuery).Scan(&hasDomainCode)
-	})
-	if err == nil {
-		owner, err = e.loadOwner(statement.ScannedTable)
-	}
-	if err != nil {
+	if owner, err = e.loadOwner(statement.ScannedTable); err != nil {
 		return nil, err
 	}
-	if owner.HasCode() || hasDomainCode {
+	if owner.HasCode() {
 		return execute(owner.ConfineStatement(statement.SQL, false))
 	}
 	return execute(statement.SQL)
 }
-
-// domainCodeQuery finds a domain that calls a less privileged role's function. A conversion can introduce it to a table.
-const domainCodeQuery = `SELECT EXISTS (SELECT FROM pg_constraint c JOIN pg_depend d ON d.classid = 'pg_constraint'::regclass AND d.objid = c.oid
-	LEFT JOIN pg_operator o ON d.refclassid = 'pg_operator'::regclass AND o.oid = d.refobjid
-	JOIN pg_proc p ON p.oid = CASE d.refclassid WHEN 'pg_proc'::regclass THEN d.refobjid ELSE o.oprcode::oid END
-	WHERE c.contypid <> 0 AND NOT pg_has_role(p.proowner, current_user, 'USAGE'))`
 
 // hasRowsIn reports whether rowsSQL, the text after FROM in a query of table, selects a row.
 func (e *ddlRunner) hasRowsIn(table pg.OID, rowsSQL string) (hasRows bool, err error) {

@@ -65,20 +65,27 @@ func (e *ddlRunner) executeConversion(statement ddl.Statement) error {
 		}
 	}
 	e.schema.suspendedDependents = append(e.schema.suspendedDependents, dependents...)
-	return e.executeStatement(ddl.Statement{SQL: statement.SQL, IgnoredStates: statement.IgnoredStates, ScannedTable: statement.ScannedTable})
+	statement.IsConversion = false
+	return e.executeStatement(statement)
 }
 
 // codePattern matches deparsed text that calls a function or casts to a type outside pg_catalog, or cannot qualify an operator.
 var codePattern = regexp.MustCompile(`(?s)\(.*(DISTINCT FROM|NULLIF\(|CASE|[^\d\s]\d*\.)`)
 
+// newRestoration returns the statement for the deparsed definition of a constraint or an index of table.
+func newRestoration(createSQL string, table pg.OID) ddl.Statement {
+	statement := ddl.Statement{SQL: createSQL, AddsCode: codePattern.MatchString(createSQL)}
+	// The server itself builds an index and tests a foreign key as the owner.
+	if strings.HasPrefix(createSQL, "ALTER TABLE ") && strings.Contains(createSQL, " CHECK (") {
+		statement.ScannedTable = table
+	}
+	return statement
+}
+
 // restoreSuspended follows the rows and keys of all tables. A foreign key that the slice does not satisfy becomes NOT VALID.
 func (e dependentEditor) restoreSuspended() error {
 	for _, dependent := range e.schema.suspendedDependents {
-		var scannedTable pg.OID // the server itself builds an index and tests a foreign key as the owner
-		if strings.HasPrefix(dependent.CreateSQL, "ALTER TABLE ") && strings.Contains(dependent.CreateSQL, " CHECK (") {
-			scannedTable = dependent.Subject.Relation
-		}
-		refusal, err := e.tryScan(ddl.Statement{SQL: dependent.CreateSQL, ScannedTable: scannedTable, AddsCode: codePattern.MatchString(dependent.CreateSQL)})
+		refusal, err := e.tryScan(newRestoration(dependent.CreateSQL, dependent.Subject.Relation))
 		if err == nil && sqlconn.HasErrorCode(refusal, codeForeignKeyViolation) {
 			refusal, err = e.tryStatement(dependent.CreateSQL + " NOT VALID")
 		}

@@ -1,9 +1,13 @@
 package apply
 
 import (
+	"slices"
+
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/schema"
 )
@@ -39,6 +43,11 @@ func (e *ddlRunner) suspendRecreated(change *schema.TableChange, table *ddl.Tabl
 	rows, _ := e.store.Conn.Query(e.sessionContext, recreatedSQL, table.OID, names, table.Name.Quote()) // CollectRows returns the error
 	dependents, err := pgx.CollectRows(rows, pgx.RowToStructByPos[ddl.Dependent])
 	for _, dependent := range dependents {
+		if isExact, err := e.isRecreatedExactly(table.OID, dependent.DropSQL, newRestoration(dependent.CreateSQL, table.OID)); err != nil {
+			return err
+		} else if !isExact {
+			continue
+		}
 		if refusal, err := e.tryStatement(dependent.DropSQL); err != nil {
 			return err
 		} else if refusal == nil {
@@ -48,4 +57,40 @@ func (e *ddlRunner) suspendRecreated(change *schema.TableChange, table *ddl.Tabl
 		}
 	}
 	return err
+}
+
+// referencesSQL lists the user-defined operators and functions of each constraint and index of table $1 and of its partitions.
+const referencesSQL = `
+WITH members AS (SELECT $1::oid AS member UNION SELECT relid FROM pg_partition_tree($1::oid))
+SELECT ARRAY(SELECT DISTINCT ROW(member, name, refclassid, refobjid)::text FROM members, LATERAL (
+		SELECT tableoid, oid, conname FROM pg_constraint WHERE conrelid = member
+		UNION ALL SELECT c.tableoid, c.oid, relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = member) objects (class, id, name)
+	JOIN pg_depend ON (classid, objid) = (class, id) WHERE refclassid IN ('pg_operator'::regclass, 'pg_proc'::regclass) ORDER BY 1)`
+
+// isRecreatedExactly reports whether creation, after dropSQL, gives the constraints and indexes of table the operators and
+// functions that they have now. A statement with AddsCode is parsed with the user's search_path, which can hide those or lack them.
+// The attempt is rolled back.
+func (e *ddlRunner) isRecreatedExactly(table pg.OID, dropSQL string, creation ddl.Statement) (isExact bool, err error) {
+	if !creation.AddsCode {
+		return true, nil
+	}
+	err = sqlconn.RunInTransaction(e.sessionContext, e.store.Conn, "", func() error {
+		var expected, actual []string
+		err := e.store.Conn.QueryRow(e.sessionContext, referencesSQL, table).Scan(&expected)
+		if err == nil {
+			err = e.executeSQL(dropSQL)
+		}
+		if err == nil {
+			_, err = e.executeScan(creation)
+		}
+		if err == nil {
+			err = e.store.Conn.QueryRow(e.sessionContext, referencesSQL, table).Scan(&actual)
+		}
+		isExact = err == nil && slices.Equal(expected, actual)
+		return err
+	})
+	if sqlconn.GetErrorCode(err) != "" && isRefusal(err) {
+		return false, nil
+	}
+	return isExact, err
 }

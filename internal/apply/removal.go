@@ -148,15 +148,15 @@ func (e rowRemover) addLocalColumns(former, change *schema.TableChange, root, ta
 	if names = slices.DeleteFunc(names, func(name string) bool { return table.FindColumn(name) != nil }); len(names) == 0 {
 		return table, err
 	}
-	sql, err := ddl.ReadColumnAdditionSQL(e.sessionContext, e.store.Conn, root, table, names)
+	addition, err := ddl.ReadColumnAddition(e.sessionContext, e.store.Conn, root, table, names)
 	if err != nil {
 		return nil, err
 	}
 	if e.mode == config.SchemaChangesNone {
 		return nil, failure.New(failure.CodeSubscriberSchema, "it was detached from %s, where its rows have values in the subscriber-only columns %s, and it lacks those",
-			root.Name, ddl.JoinIdentifiers(names)).WithTable(table.Name).WithRepairSQL(sql)
+			root.Name, ddl.JoinIdentifiers(names)).WithTable(table.Name).WithRepairSQL(addition.SQL)
 	}
-	if err = e.runSQL(sql); err != nil {
+	if err = e.runRequired(func(g *ddl.Generator) { g.Statements = []ddl.Statement{addition} }); err != nil {
 		return nil, err
 	}
 	return e.readTable(change)

@@ -58,7 +58,7 @@ func (e *ddlRunner) installRefill(staged *refill) error {
 	if err != nil || endSQL == "" {
 		return err
 	}
-	_, err = e.executeScan(ddl.Statement{SQL: endSQL, AddsCode: codePattern.MatchString(endSQL)})
+	_, err = e.executeScan(newUnvalidatedRestoration(endSQL))
 	return err
 }
 
@@ -99,7 +99,7 @@ func (e *ddlRunner) compareRefill(staged *refill, columns []string) (bool, error
 	if staged.table == nil {
 		stagedRows = staged.previousName.Quote() + " WHERE false"
 	}
-	return ddl.CompareRows(e.sessionContext, e.store.Conn, staged.previousName.Quote(), stagedRows, columns)
+	return staged.previous.CompareRows(e.sessionContext, e.store.Conn, staged.change, staged.previousName.Quote(), stagedRows, columns)
 }
 
 // suspendConstraints drops the NOT VALID constraints if those of columns that they read keep their values. It returns the SQL that adds them again, or "".
@@ -111,12 +111,18 @@ func (e *ddlRunner) suspendConstraints(staged *refill, columns []string) (endSQL
 	if areEqual, err := e.compareRefill(staged, constraints.SelectColumns(columns)); !areEqual {
 		return "", err
 	}
-	// Without the privilege, only a row that violates a constraint is a conflict.
+	// Without an exact definition or the privilege, only a row that violates a constraint is a conflict.
+	if isExact, err := e.isRecreatedExactly(staged.previous.OID, constraints.StartSQL, newUnvalidatedRestoration(constraints.EndSQL)); !isExact {
+		return "", err
+	}
 	if refusal, err := tryStatement(e.sessionContext, e.store.Conn, constraints.StartSQL); refusal != nil || err != nil {
 		return "", err
 	}
 	return constraints.EndSQL, nil
 }
+
+// newUnvalidatedRestoration is newRestoration for NOT VALID constraints, which scan no table.
+func newUnvalidatedRestoration(createSQL string) ddl.Statement { return newRestoration(createSQL, 0) }
 
 func (e *ddlRunner) insertRefill(staged *refill) error {
 	source := staged.table.Source

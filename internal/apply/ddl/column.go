@@ -71,12 +71,11 @@ func (g *Generator) AddColumn(change *schema.TableChange, column schema.Column, 
 		g.releaseColumnName(table, leftover)
 	}
 	g.requireNoStaleReaders(table, column)
-	owner := table.Name.Quote()
+	owner, ownerOID := table.Name.Quote(), table.OID
 	if table.IsPartition {
-		owner = table.Ancestors[len(table.Ancestors)-1]
+		owner, ownerOID = table.Ancestors[len(table.Ancestors)-1], table.AncestorOIDs[len(table.AncestorOIDs)-1]
 	}
-	statement := g.addStatement("ALTER TABLE %s ADD COLUMN %s", owner, formatColumn(column))
-	statement.AddsCode = column.Type.OID >= pg.FirstNormalOID
+	statement := g.addColumnStatement(owner, ownerOID, column)
 	switch {
 	case value != nil:
 		statement.SQL += " DEFAULT " + pg.QuoteLiteral(*value)
@@ -90,6 +89,13 @@ func (g *Generator) AddColumn(change *schema.TableChange, column schema.Column, 
 		statement.SQL += " NOT NULL"
 	}
 	g.addStatement("ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT", owner, pg.QuoteIdentifier(column.Name))
+}
+
+func (g *Generator) addColumnStatement(tableSQL string, table pg.OID, column schema.Column) *Statement {
+	statement := g.addStatement("ALTER TABLE %s ADD COLUMN %s", tableSQL, formatColumn(column))
+	statement.addNewType(table, column)
+	statement.AddsCode = statement.NewTypes != nil
+	return statement
 }
 
 // RelaxColumns makes the columns with the given numbers nullable, and returns those that were not.

@@ -138,6 +138,7 @@ func (c Conversion) formatClause() string {
 func (g *Generator) ConvertLosslessly(change *schema.TableChange) {
 	clauses := map[string][]string{} // by owner; one statement rewrites the table once
 	subjects := map[string]Subject{}
+	newColumns := map[string][]schema.Column{}
 	for _, conversion := range g.Catalog.ListConversions(change) {
 		if using, isLossless := conversion.getLosslessUsing(change); isLossless && !g.Catalog.isUnverifiableKey(change, conversion.After) {
 			column := conversion.Column
@@ -146,6 +147,7 @@ func (g *Generator) ConvertLosslessly(change *schema.TableChange) {
 				g.dropIdentity(column)
 			}
 			clauses[column.Owner] = append(clauses[column.Owner], conversion.formatClause()+using)
+			newColumns[column.Owner] = append(newColumns[column.Owner], conversion.After)
 			subjects[column.Owner] = Subject{Relation: column.OwnerOID, Columns: append(subjects[column.Owner].Columns, column.OwnerNumber)}
 		}
 	}
@@ -153,6 +155,9 @@ func (g *Generator) ConvertLosslessly(change *schema.TableChange) {
 		statement := g.addStatement("ALTER TABLE %s %s", owner, strings.Join(clauses[owner], ", "))
 		statement.HierarchyRoot, statement.Subject, statement.IsConversion = owner, subjects[owner], true
 		statement.ScannedTable, statement.NeedsNewRows = subjects[owner].Relation, change.Rewrite.FileNode != 0
+		for _, column := range newColumns[owner] {
+			statement.addNewType(subjects[owner].Relation, column)
+		}
 		// A domain or a unique index can reject the values that are about to be replaced. The columns are then converted as for any other type.
 		if change.Rewrite.FileNode != 0 || change.Rows == schema.RowsCopied {
 			statement.IgnoredStates = []string{sqlconn.CodeNotNullViolation, sqlconn.CodeCheckViolation, stateUniqueViolation}
@@ -179,4 +184,5 @@ func (g *Generator) ConvertEmptyColumn(change *schema.TableChange, conversion Co
 	statement := g.addStatement("%s", formatBlock("#variable_conflict use_column "+fmt.Sprintf(body, column.Owner, column.quoteName(), conversion.FormatType(), clause)))
 	statement.HierarchyRoot, statement.Subject, statement.IsConversion = column.Owner, column.getSubject(), true
 	statement.ScannedTable = column.OwnerOID
+	statement.addNewType(column.OwnerOID, conversion.After)
 }

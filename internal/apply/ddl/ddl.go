@@ -41,10 +41,20 @@ type Statement struct {
 	ScannedTable pg.OID
 	// AddsCode reports that the statement adds an expression whose meaning can depend on search_path or the role.
 	AddsCode bool
+	// NewTypes lists, as SQL, the user-defined types that the statement gives columns of AlteredTable. It evaluates their constraints.
+	NewTypes     []string
+	AlteredTable pg.OID
 	// NeedsNewRows marks a conversion whose USING clause on the publisher may have changed the values.
 	NeedsNewRows bool
 	// IsInternal marks a statement on the subscription's own records, which no script or log shows.
 	IsInternal bool
+}
+
+// addNewType records that the statement gives a column of table the type of column.
+func (s *Statement) addNewType(table pg.OID, column schema.Column) {
+	if column.Type.OID >= pg.FirstNormalOID {
+		s.AlteredTable, s.NewTypes = table, append(s.NewTypes, FormatType(column.Type, -1))
+	}
 }
 
 // CopyReason is a reason why DDL cannot give a table the publisher's values.

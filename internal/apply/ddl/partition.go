@@ -120,7 +120,7 @@ func (g *Generator) AddInheritedColumns(change *schema.TableChange) {
 	table := g.Catalog.Tables[change.After.Table.Name]
 	for _, column := range change.After.Table.Columns {
 		if table.FindColumn(column.Name) == nil {
-			g.addStatement("ALTER TABLE %s ADD COLUMN %s", table.Name.Quote(), formatColumn(column)).AddsCode = column.Type.OID >= pg.FirstNormalOID
+			g.addColumnStatement(table.Name.Quote(), table.OID, column)
 		}
 	}
 }
@@ -194,12 +194,14 @@ func ListAlignmentStatements(ctx context.Context, conn *pgx.Conn, child, parent 
 	return statements, isLossy, err
 }
 
-// ReadColumnAdditionSQL returns the statement that gives destination the named columns of source, without defaults and constraints.
-func ReadColumnAdditionSQL(ctx context.Context, conn *pgx.Conn, source, destination *Table, names []string) (string, error) {
-	var clauses string
-	err := conn.QueryRow(ctx, "SELECT string_agg(format('ADD COLUMN %I %s', attname, "+columnTypeSQL+"), ', ' ORDER BY attnum) "+
-		"FROM pg_attribute WHERE attrelid = $1 AND attname = ANY ($2::text[])", source.OID, names).Scan(&clauses)
-	return "ALTER TABLE " + destination.Name.Quote() + " " + clauses, err
+// ReadColumnAddition returns the statement that gives destination the named columns of source, without defaults and constraints.
+func ReadColumnAddition(ctx context.Context, conn *pgx.Conn, source, destination *Table, names []string) (Statement, error) {
+	statement := Statement{AlteredTable: destination.OID}
+	err := conn.QueryRow(ctx, "SELECT string_agg(format('ADD COLUMN %I %s', attname, "+columnTypeSQL+"), ', ' ORDER BY attnum), "+
+		"array_agg(format_type(atttypid, NULL)) FILTER (WHERE atttypid >= 16384) FROM pg_attribute WHERE attrelid = $1 AND attname = ANY ($2::text[])",
+		source.OID, names).Scan(&statement.SQL, &statement.NewTypes)
+	statement.SQL, statement.AddsCode = "ALTER TABLE "+destination.Name.Quote()+" "+statement.SQL, statement.NewTypes != nil
+	return statement, err
 }
 
 // Descendant is a partition or an inheritance child, at any level.

@@ -17,11 +17,21 @@ import (
 type Suspension struct {
 	StartSQL, EndSQL string
 	Columns          []string // that the constraints read, or that the UPDATE and DELETE triggers may read
-	MayChangeRows    bool     // one of the triggers precedes the INSERT or DELETE of a row, or may update a row after its INSERT
+	MayChangeRows    bool     // one of the triggers precedes the INSERT or DELETE of a row, or may access any column through a query or a call
 }
 
 const memberSQL = `WITH RECURSIVE members (member) AS (
 	SELECT $1::oid UNION SELECT inhrelid FROM members JOIN pg_partitioned_table ON partrelid = member JOIN pg_inherits ON inhparent = member)`
+
+// indirectAccessSQL is the condition that the function p in language l may read or write the table $1 other than through NEW and OLD.
+// It is false only for PL/pgSQL without EXECUTE that names no user-defined function, no table of the hierarchy, and no relation
+// with a rule or a trigger that fires. The server records no dependencies of such a function.
+const indirectAccessSQL = `(lanname <> 'plpgsql' OR (SELECT 'execute' = ANY (words) OR prosrc ~* 'u&"' OR EXISTS (SELECT FROM (
+		SELECT proname FROM pg_proc WHERE oid >= 16384 AND prorettype <> 'trigger'::regtype AND NOT (prolang IN (12, 13) AND provolatile = 'i')
+		UNION ALL SELECT relname FROM pg_class WHERE oid = ANY (ARRAY(TABLE members UNION SELECT pg_partition_ancestors($1::oid)::oid
+			UNION SELECT inhparent FROM pg_inherits WHERE inhrelid = $1 UNION SELECT ev_class FROM pg_rewrite WHERE ev_class >= 16384
+			UNION SELECT tgrelid FROM pg_trigger WHERE tgenabled IN ('R', 'A')))) objects (name)
+		WHERE array_remove(regexp_split_to_array(lower(name), '\W+'), '') <@ words) FROM regexp_split_to_array(lower(prosrc), '\W+') words))`
 
 // The bits 1, 2, 4, 8 and 16 of tgtype are FOR EACH ROW, BEFORE, INSERT, DELETE and UPDATE.
 const triggerSuspensionSQL = memberSQL + `
@@ -31,8 +41,7 @@ SELECT coalesce(string_agg(format('ALTER TABLE ONLY %s.%I DISABLE TRIGGER %I', r
 	ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = $1 AND (strpos(lower(string_agg(prosrc, ' ') FILTER (WHERE tgtype::int & 24 <> 0)), lower(attname)) > 0
 		OR bool_or(lanname <> 'plpgsql' OR prosrc ~* '(?<!return\s+)\m(new|old)\M(?!\.[^*])' OR num_nonnulls(tgoldtable, tgnewtable, tgqual) > 0)
 			FILTER (WHERE tgtype::int & 24 <> 0))),
-	bool_or(tgtype::int & 3 = 3 AND tgtype::int & 12 <> 0
-		OR tgtype::int & 4 <> 0 AND (lanname <> 'plpgsql' OR prosrc ~* '\m(update|delete|merge|execute|perform|call|select)\s')) IS TRUE
+	bool_or(tgtype::int & 3 = 3 AND tgtype::int & 12 <> 0 OR ` + indirectAccessSQL + `) IS TRUE
 FROM members JOIN pg_class c ON c.oid = member JOIN pg_trigger ON tgrelid = member JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang
 WHERE tgenabled IN ('R', 'A') AND tgtype::int & 28 <> 0`
 
@@ -76,9 +85,11 @@ func (s Suspension) SelectColumns(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(s.Columns, name) })
 }
 
-// CompareRows reports whether two tables, given as SQL, have the same rows in the text of the named columns.
-func CompareRows(ctx context.Context, conn *pgx.Conn, first, second string, columns []string) (areEqual bool, err error) {
-	digest := "SELECT " + pg.FormatRowDigest(JoinIdentifiers(columns))
+// CompareRows reports whether two versions of the table's rows, given as SQL, are equal in the named columns of change.
+func (t *Table) CompareRows(ctx context.Context, conn *pgx.Conn, change *schema.TableChange, first, second string, columns []string) (areEqual bool, err error) {
+	digest := "SELECT " + pg.FormatRowDigest(joinFormatted(columns, ", ", func(name string) string {
+		return formatComparedValue(t.FindColumn(name), change.After.Table.Columns[change.After.Table.FindColumn(name)])
+	}))
 	err = conn.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM ("+digest+", 1 FROM "+first+" UNION ALL "+digest+", -1 FROM "+second+
 		") versions (digest, sign) GROUP BY digest HAVING sum(sign) <> 0)", pgx.QueryExecModeDescribeExec).Scan(&areEqual)
 	return areEqual, err

@@ -59,10 +59,10 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 	if err := t.addIndexes(d); err != nil {
 		return nil, err
 	}
-	t.addChecks(d)
 	if err := t.addSubscriberCode(d); err != nil {
 		return nil, err
 	}
+	t.addChecks(d)
 	t.addPartitions(d.partitions)
 	if len(d.partiallyPublished) > 0 && name.Namespace != "pgfanout" {
 		t.preventMerging()

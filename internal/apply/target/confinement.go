@@ -144,12 +144,28 @@ func LoadOwner(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Tab
 	return loadOwner(ctx, conn, name, false)
 }
 
-func loadOwner(ctx context.Context, conn *pgx.Conn, name schema.TableName, evaluatesDefaults bool) (*Table, error) {
+// LoadOwnerForTypes is LoadOwner for a statement that gives columns of the table the types typeNames, which are SQL. It returns nil
+// unless a less privileged role controls code of those types.
+func LoadOwnerForTypes(ctx context.Context, conn *pgx.Conn, table pg.OID, name schema.TableName, typeNames []string) (*Table, error) {
+	var code []ownerCodeRow
+	err := readCatalog(ctx, conn, func() (err error) {
+		rows, _ := conn.Query(ctx, typeCodeSQL, table, typeNames) // CollectRows returns the error
+		code, err = pgx.CollectRows(rows, pgx.RowToStructByPos[ownerCodeRow])
+		return err
+	})
+	if code = slices.DeleteFunc(code, func(row ownerCodeRow) bool { return row.IsTrusted }); len(code) == 0 || err != nil {
+		return nil, err
+	}
+	return loadOwner(ctx, conn, name, false, code...)
+}
+
+func loadOwner(ctx context.Context, conn *pgx.Conn, name schema.TableName, evaluatesDefaults bool, addedCode ...ownerCodeRow) (*Table, error) {
 	d, err := readDefinition(ctx, conn, name)
 	if err != nil || d.relation.OID == 0 {
 		return nil, err
 	}
 	d.ownerCode = slices.DeleteFunc(d.ownerCode, func(row ownerCodeRow) bool { return row.DefaultColumn != "" && !evaluatesDefaults })
+	d.ownerCode = append(d.ownerCode, addedCode...)
 	t := newTableBuilder(&schema.Table{Name: name}, &d.relation)
 	t.definition = d
 	if err := errors.Join(d.provideExecutor(ctx, conn), t.confineToOwner(d.ownerCode)); err != nil {

@@ -14,8 +14,7 @@ import (
 // the parameters of columnsSQL. It follows the node trees of all expressions, and writes types and trigger functions like
 // the fields of such a tree. A function is harmless if it is built in or written in C, anybody may call it, and it can neither
 // run a statement nor convert a value to a type that it is given.
-const ownerCodeSQL = `
-WITH RECURSIVE expression(default_column, owner, object_kind, is_column_type, tree) AS (
+const ownerCodeSQL = codeSearchStartSQL + `
   SELECT default_column, (SELECT relowner FROM pg_catalog.pg_class WHERE oid = member),
     CASE WHEN is_member THEN 'partition' ELSE 'parent' END, is_column_type, tree COLLATE "C"
   FROM (SELECT pg_catalog.unnest($2), true UNION ALL SELECT relid::oid, false FROM pg_catalog.pg_partition_ancestors($1) WHERE relid::oid <> $1) related(member, is_member), LATERAL (
@@ -27,7 +26,15 @@ WITH RECURSIVE expression(default_column, owner, object_kind, is_column_type, tr
     UNION ALL SELECT NULL, false, conbin::text FROM pg_catalog.pg_constraint WHERE conrelid = member
     UNION ALL SELECT NULL, false, pg_catalog.concat(indexprs, indpred) FROM pg_catalog.pg_index WHERE indrelid = member
     UNION ALL SELECT NULL, false, partexprs::text FROM pg_catalog.pg_partitioned_table WHERE partrelid = member
-    UNION ALL SELECT NULL, false, stxexprs::text FROM pg_catalog.pg_statistic_ext WHERE stxrelid = member AND is_member) own(default_column, is_column_type, tree)
+    UNION ALL SELECT NULL, false, stxexprs::text FROM pg_catalog.pg_statistic_ext WHERE stxrelid = member AND is_member) own(default_column, is_column_type, tree)` + codeSearchEndSQL
+
+// typeCodeSQL is ownerCodeSQL for new columns of the table $1, whose types $2 are given as SQL.
+const typeCodeSQL = codeSearchStartSQL + `
+  SELECT NULL::name, 0::oid, 'type', true, pg_catalog.concat(':resulttype ', pg_catalog.to_regtype(pg_catalog.unnest($2::text[]))::oid) COLLATE "C"` + codeSearchEndSQL
+
+const codeSearchStartSQL = "WITH RECURSIVE expression(default_column, owner, object_kind, is_column_type, tree) AS ("
+
+const codeSearchEndSQL = `
   UNION
   SELECT default_column, (SELECT typowner FROM pg_catalog.pg_type WHERE oid = type), 'type', is_column_type AND is_type, part COLLATE "C" FROM expression,
     LATERAL (SELECT (pg_catalog.regexp_matches(tree, ':\w*typ\w* (\d{5,})', 'gi'))[1]::oid) used(type), LATERAL (
@@ -43,13 +50,14 @@ WITH RECURSIVE expression(default_column, owner, object_kind, is_column_type, tr
 )
 SELECT coalesce(default_column::text, ''), function_oid, function_name, object_kind,
   CASE WHEN pg_catalog.pg_has_role(owner, current_user, 'USAGE') OR pg_catalog.pg_has_role(owner, (SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1), 'USAGE')
-    THEN '' ELSE pg_catalog.pg_get_userbyid(owner)::text END
+    THEN '' ELSE pg_catalog.pg_get_userbyid(owner)::text END,
+  pg_catalog.pg_has_role(owner, current_user, 'USAGE') AND pg_catalog.pg_has_role(proowner, current_user, 'USAGE')
 FROM expression, LATERAL (SELECT (pg_catalog.regexp_matches(tree, 'funcid (\d+)', 'g'))[1]::oid) called(function_oid), LATERAL (
-  SELECT proname::text FROM pg_catalog.pg_proc WHERE oid = function_oid AND NOT (CASE
+  SELECT proname::text, proowner FROM pg_catalog.pg_proc WHERE oid = function_oid AND NOT (CASE
     WHEN oid >= 16384 THEN prolang IN (12, 13) AND (provolatile = 'i' OR pronargs = 0 AND prorettype <> 'pg_catalog.trigger'::regtype OR prosrc = 'moddatetime')
     WHEN provolatile = 'v' THEN pronargs = 0 OR proname = ANY (` + transactionIndependentFunctions + `)
     ELSE provolatile = 'i' OR proname !~ '_to_xml|^pg_(stat|input)_|_in$' END AND proacl IS NULL) OFFSET 0) functions(function_name)
-UNION ALL SELECT '', 0, '', '` + kindUnqualifiedOperator + `', '' WHERE EXISTS (
+UNION ALL SELECT '', 0, '', '` + kindUnqualifiedOperator + `', '', true WHERE EXISTS (
   SELECT FROM expression WHERE tree ~ '\{(DISTINCTEXPR|NULLIFEXPR) :opno \d{5}' OR tree ~ '\{CASETESTEXPR' AND tree ~ '\{OPEXPR :opno \d{5}')`
 
 // kindUnqualifiedOperator marks the row of ownerCodeSQL that is no function. It reports IS DISTINCT FROM, NULLIF or CASE with
@@ -63,6 +71,8 @@ type ownerCodeRow struct {
 	ObjectKind    string // of what names the function: "partition", which includes the table, "parent" or "type"
 	// OtherOwner is the owner of that object, if it has the privileges of neither the table's owner nor the connection's role.
 	OtherOwner string
+	// IsTrusted reports that the owners of that object and of the function have the privileges of the connection's role.
+	IsTrusted bool
 }
 
 func isUnqualifiedOperator(row ownerCodeRow) bool { return row.ObjectKind == kindUnqualifiedOperator }
@@ -84,10 +94,7 @@ func (t tableBuilder) confineToOwner(code []ownerCodeRow) error {
 	d := t.definition
 	relation := &d.relation
 	t.hasCode = t.hasCode || len(code) > 0
-	if slices.ContainsFunc(code, isUnqualifiedOperator) {
-		code = slices.DeleteFunc(slices.Clone(code), isUnqualifiedOperator)
-		t.preventMerging() // Validate would parse the text
-	}
+	code = slices.DeleteFunc(slices.Clone(code), isUnqualifiedOperator)
 	if err := t.refuseOtherOwners(code); err != nil || relation.UnprivilegedOwner == "" || len(code) == 0 && !d.canUseOwner() {
 		return err
 	}

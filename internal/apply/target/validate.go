@@ -55,10 +55,15 @@ FROM (
     WHERE attrelid = $1 AND attnum > 0 AND (SELECT typtype = 'd' FROM pg_catalog.pg_type WHERE oid = atttypid)
 ) checks(expression, numbers, is_index_row)`
 
+// addChecks follows addSubscriberCode. The statements of a table with code run with the user's search_path, in which
+// the text of a check can denote other operators and functions, so only a write tests its rows.
 func (t tableBuilder) addChecks(d *definition) {
 	for _, row := range d.checks {
 		columns, areAllPublished := t.findColumns(row.Columns)
-		if !areAllPublished {
+		if !areAllPublished || t.hasCode {
+			if len(row.Columns) == 0 {
+				t.preventMerging()
+			}
 			for _, index := range t.findDependencies(row.Columns, d) {
 				t.Columns[index].IsRestricted = true
 			}
