@@ -189,6 +189,27 @@ func TestAdoptProtectsOnlyTablesWithLocalRows(t *testing.T) {
 	}
 }
 
+func TestAdoptedTableWithADifferenceIsStillChecked(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	subscriber := top.Subscribers[0]
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1), (2)")
+	createBuiltInSubscription(t, top, false)
+	startRelay(t, top)
+	waitForValue(t, subscriber.Database, "SELECT count(*) FROM item", "2")
+	subscriber.MustExec(t, "DELETE FROM item WHERE id = 2")
+	requireCommand(t, top, "adopt replica --from-subscription builtin", 0, "item may have rows that the publisher lacks")
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	requireCommand(t, top, "wait replica --timeout 50s", 0)
+	requireCommand(t, top, "repair replica", 0)
+
+	subscriber.MustExec(t, "INSERT INTO item VALUES (100)")
+	requireCommand(t, top, "verify replica", 7, "extra")
+	requireCommand(t, top, "wait replica --timeout 50s", 0)
+	subscriber.MustExec(t, "TRUNCATE item")
+	top.RequireState(t, "replica", "blocked")
+}
+
 func TestAdoptRefusesTheForkOfABackupThatHasAdvanced(t *testing.T) {
 	t.Parallel()
 	top := topology.CreateForTest(t, newOptions(moveSchema))

@@ -109,6 +109,16 @@ func (s *Store) RetainRows(ctx context.Context, table schema.TableName, conditio
 	return err
 }
 
+// unverifiedCondition is the condition of pgfanout.retained_rows that ProtectUnverifiedRows records.
+const unverifiedCondition = "true /* unverified */"
+
+// ProtectUnverifiedRows protects all rows of a table from automatic copies and later removals. Unlike with RetainRows,
+// an extra row remains a difference, and a missing one a loss.
+func (s *Store) ProtectUnverifiedRows(ctx context.Context, table schema.TableName) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.retained_rows VALUES ($1, $2::text::regclass, $3)", s.ID, table.Quote(), unverifiedCondition)
+	return err
+}
+
 // Writer is a subscription that writes a table of the subscriber.
 type Writer struct {
 	Name                          string
@@ -143,7 +153,7 @@ func (id ID) ReadKeptCondition(ctx context.Context, conn *pgx.Conn, table pg.OID
 	// RetainRows gets the condition "false" for rows that no condition describes.
 	err = conn.QueryRow(ctx, `SELECT coalesce(string_agg(CASE condition WHEN 'false' THEN 'true' ELSE '(' || condition || ')' END, ' OR '),
 			EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = $1 AND table_oid = $2::oid)::text)
-		FROM pgfanout.retained_rows WHERE subscription_id = $1 AND table_oid = $2::oid`, id, table).Scan(&condition)
+		FROM pgfanout.retained_rows WHERE subscription_id = $1 AND table_oid = $2::oid AND condition <> $3`, id, table, unverifiedCondition).Scan(&condition)
 	if err != nil || condition == "false" {
 		return condition, err
 	}

@@ -34,7 +34,9 @@ const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), '')
 		OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2)))
 			AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired')
 		OR state = 'created' AND (SELECT relkind = 'p' FROM pg_class WHERE oid = $2), state = 'retired',
-	EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = $1 AND table_oid = ANY ($2::regclass
+	EXISTS (SELECT FROM (TABLE pgfanout.partially_published_tables UNION ALL
+			SELECT subscription_id, table_oid FROM pgfanout.retained_rows WHERE condition = '` + unverifiedCondition + `') protected
+		WHERE subscription_id = $1 AND table_oid = ANY ($2::regclass
 		|| ARRAY(SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2)))
 			AND NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)))),
 	EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $2 AND tgenabled IN ('R', 'A') AND tgtype & 7 = 7),

@@ -277,7 +277,7 @@ func (a *adopter) protectRetainedRows(ctx context.Context) (err error) {
 		} else if !target.IsFullyPublished {
 			err = a.Store.RetainRows(ctx, target.Table.Name, "false")
 		} else if a.mayHaveLocalRows(&target) {
-			err = a.Store.RetainRows(ctx, target.Table.Name, "true")
+			err = a.Store.ProtectUnverifiedRows(ctx, target.Table.Name)
 		}
 		if err != nil {
 			return err
