@@ -36,8 +36,8 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 		return nil
 	}
 	c.progress.startCheck()
-	deletedOIDs, filledOIDs := c.changes.ListRecentTables()
-	tables, err := id.CheckChangedTableFiles(ctx, conn, deletedOIDs, filledOIDs)
+	deletedOIDs, filledOIDs, updatedOIDs := c.changes.ListRecentTables()
+	tables, err := id.CheckChangedTableFiles(ctx, conn, deletedOIDs, filledOIDs, updatedOIDs)
 	if err != nil {
 		return err
 	}

@@ -19,12 +19,12 @@ type IncompleteTable struct {
 // CheckTableFiles compares the files of the replicated tables with those of the last call. It returns a
 // table until a transaction calls pgfanout.accept_table for it, or until ForgetTableFiles.
 func (id ID) CheckTableFiles(ctx context.Context, conn *pgx.Conn) ([]IncompleteTable, error) {
-	return id.CheckChangedTableFiles(ctx, conn, nil, nil)
+	return id.CheckChangedTableFiles(ctx, conn, nil, nil, nil)
 }
 
-// CheckChangedTableFiles is CheckTableFiles with the tables that the stream can have emptied or filled since the last call.
-func (id ID) CheckChangedTableFiles(ctx context.Context, conn *pgx.Conn, deletedOIDs, filledOIDs []pg.OID) ([]IncompleteTable, error) {
-	rows, _ := conn.Query(ctx, "SELECT DISTINCT * FROM pgfanout.check_table_files($1, $2, $3) ORDER BY 1, 4", id, deletedOIDs, filledOIDs) // CollectRows returns the error
+// CheckChangedTableFiles is CheckTableFiles with the tables that the stream can have emptied, filled or updated since the last call.
+func (id ID) CheckChangedTableFiles(ctx context.Context, conn *pgx.Conn, deletedOIDs, filledOIDs, updatedOIDs []pg.OID) ([]IncompleteTable, error) {
+	rows, _ := conn.Query(ctx, "SELECT DISTINCT * FROM pgfanout.check_table_files($1, $2, $3, $4) ORDER BY 1, 4", id, deletedOIDs, filledOIDs, updatedOIDs) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (table IncompleteTable, err error) {
 		var namespace, name []byte
 		err = row.Scan(&table.OID, &namespace, &name, &table.Cause)

@@ -51,21 +51,43 @@ CREATE OR REPLACE FUNCTION pgfanout.list_table_files(id bigint) RETURNS SETOF pg
     WHERE m.relkind = 'r' OR member = root
 $$;
 
+-- Whether the numbers of a leaf's files prove a TRUNCATE. That takes them for the heap, the TOAST table and the indexes
+-- in succession. A rewrite takes the two after that of the heap for its transient types, and SET TABLESPACE keeps the indexes.
+CREATE OR REPLACE FUNCTION pgfanout.has_truncation_files(leaf oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT (SELECT min(part.relfilenode::int8) FROM pg_class part WHERE part.oid = ANY (heap.reltoastrelid || indexes)) - heap.relfilenode::int8 IN (1, 2)
+        AND indexes <> '{}'
+    FROM pg_class heap, LATERAL (SELECT ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = leaf AND indislive)) listed (indexes) WHERE heap.oid = leaf
+$$;
+
+-- Whether a leaf has a row that is older than its file, or NULL if it cannot be read at once. VACUUM FULL and CLUSTER keep the XIDs of the rows.
+CREATE OR REPLACE FUNCTION pgfanout.has_earlier_rows(root regclass, leaf regclass) RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+BEGIN
+    RETURN pgfanout.has_partition_rows(root, leaf, format('pg_catalog.age(xmin) NOT BETWEEN -1000000 AND pg_catalog.age(%L::pg_catalog.xid)',
+        (SELECT xmin FROM pg_class WHERE oid = leaf)), 10000);
+EXCEPTION WHEN lock_not_available OR syntax_error_or_access_rule_violation THEN
+    RETURN NULL;
+END $$;
+
 -- Whether a leaf whose file has changed was truncated, or NULL if that cannot be decided at once. TRUNCATE resets
 -- reltuples to -1. Any VACUUM or ANALYZE directly after it sets 0, as does a rewrite of a table that deletes have emptied.
-CREATE OR REPLACE FUNCTION pgfanout.was_truncated(stored pgfanout.table_files, has_recent_deletes boolean, is_filled boolean) RETURNS boolean LANGUAGE sql AS $$
-    SELECT CASE WHEN has_same_layout AND reltuples < 0 THEN stored.has_rows IS NOT FALSE OR is_filled IS TRUE
+DROP FUNCTION IF EXISTS pgfanout.was_truncated(pgfanout.table_files, boolean, boolean);
+CREATE OR REPLACE FUNCTION pgfanout.was_truncated(stored pgfanout.table_files, has_recent_deletes boolean, is_filled boolean, has_recent_updates boolean)
+RETURNS boolean LANGUAGE sql AS $$
+    SELECT CASE WHEN has_same_layout AND (reltuples < 0 OR pgfanout.has_truncation_files(oid)) THEN stored.has_rows IS NOT FALSE OR is_filled IS TRUE
         WHEN stored.has_rows IS FALSE THEN false
-        WHEN (has_recent_deletes OR pg_stat_get_tuples_deleted(oid) > 0) AND (NOT has_same_layout OR stored.maintenance_count = pgfanout.count_maintenance(oid)) THEN false
+        WHEN has_deletes AND (NOT has_same_layout OR stored.maintenance_count = pgfanout.count_maintenance(oid)) THEN false
         WHEN has_same_layout AND reltuples = 0 THEN true
+        WHEN has_same_layout AND stored.has_rows AND (has_deletes OR has_recent_updates OR pg_stat_get_tuples_updated(oid) > 0) IS NOT TRUE AND current_setting('track_counts')::boolean
+            THEN NOT pgfanout.has_earlier_rows(stored.table_oid, oid)
         ELSE NOT pgfanout.probe_rows(oid) END
-    FROM pg_class, LATERAL (SELECT pgfanout.describe_layout(oid) = stored.layout) compared (has_same_layout) WHERE oid = stored.leaf_oid
+    FROM pg_class, LATERAL (SELECT pgfanout.describe_layout(oid) = stored.layout, has_recent_deletes OR pg_stat_get_tuples_deleted(oid) > 0) compared (has_same_layout, has_deletes)
+    WHERE oid = stored.leaf_oid
 $$;
 
 -- Updates pgfanout.table_files, and returns the tables that have lost rows. Their names are in UTF-8.
--- The arrays have the tables that the stream can have emptied and filled since their last probe.
-DROP FUNCTION IF EXISTS pgfanout.check_table_files(bigint);
-CREATE OR REPLACE FUNCTION pgfanout.check_table_files(id bigint, recently_deleted_oids oid[] DEFAULT NULL, filled_oids oid[] DEFAULT NULL)
+-- The arrays have the tables that the stream can have emptied, filled and updated since their last probe.
+DROP FUNCTION IF EXISTS pgfanout.check_table_files(bigint), pgfanout.check_table_files(bigint, oid[], oid[]);
+CREATE OR REPLACE FUNCTION pgfanout.check_table_files(id bigint, recently_deleted_oids oid[] DEFAULT NULL, filled_oids oid[] DEFAULT NULL, updated_oids oid[] DEFAULT NULL)
 RETURNS TABLE (lost_oid oid, lost_namespace bytea, lost_name bytea, cause text)
 LANGUAGE plpgsql SET jit = off AS $$
 DECLARE
@@ -113,7 +135,7 @@ BEGIN
             successor := (SELECT oid FROM pg_class WHERE relname = stored.table_name
                 AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = stored.namespace_name));
             has_lost_rows := stored.is_truncated OR CASE WHEN stored.file_node <> actual.file_node THEN pgfanout.was_truncated(stored, stored.recorded_oid = ANY (recently_deleted_oids),
-                stored.recorded_oid = ANY (filled_oids)) ELSE false END;
+                stored.recorded_oid = ANY (filled_oids), stored.recorded_oid = ANY (updated_oids)) ELSE false END;
             CONTINUE WHEN has_lost_rows IS NULL;
             cause := CASE
                 WHEN successor <> stored.recorded_oid THEN (SELECT 'it was created again'

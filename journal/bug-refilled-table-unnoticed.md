@@ -1,0 +1,21 @@
+# A local TRUNCATE went unnoticed after new rows and ANALYZE
+
+**Found by** an independent test of an earlier fix, by a model (`partial/truncate_then_refill_goes_unnoticed`).
+
+**Symptom.** After `TRUNCATE`, `INSERT` and `ANALYZE` on the subscriber, the state stayed `streaming` with 1 of 1,000 rows.
+
+**Cause.** A new file with rows and statistics looked like the result of `VACUUM FULL`.
+
+**Fix.** Two more signs prove a truncation. `ExecuteTruncateGuts` takes the numbers of the heap's file and of the next one in succession, whereas a rewrite
+takes two OIDs for types in between. That needs an index, and no other session may take several OIDs in that moment. Otherwise, a table that has had no
+UPDATE or DELETE must still have a row that is older than its file, because `VACUUM FULL` and `CLUSTER` keep each `xmin`.
+
+**Rejected designs.** Requiring such a row of every table would stop at `VACUUM FULL` of a counter. Storing the `xmin` of one row would also cover a later rewrite, but
+would stop at `pg_repack`, which inserts all rows again.
+
+**Test.** `testbed/compat/testdata/refilled_tables.txt`.
+
+**Cost.** A table without updates and deletes that is set `UNLOGGED` and `LOGGED` between two checks now needs `accept_table`.
+
+**Open.** A `TRUNCATE` that new rows and a rewrite follow between two checks leaves the same files and rows as a local `DELETE` and that rewrite
+(`truncate_then_refill_and_rewrite_goes_unnoticed`). In a table that has updates or deletes and no index, so do new rows and `ANALYZE`. Only `verify` finds those.
