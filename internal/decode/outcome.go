@@ -32,8 +32,7 @@ func (d *Decoder) decodeTransactionRecord(record *wal.Record) error {
 	// The snapshot is consulted only up to consistentLSN, because its XIDs recur after a wraparound.
 	isInSnapshot := record.LSN < d.consistentLSN && d.snapshot.HasEnded(end.XID)
 	if record.GetOpcode() == wal.OpcodeAbort || isInSnapshot || (end.Database != 0 && end.Database != d.database) {
-		d.abortTransaction()
-		return nil
+		return d.abortTransaction()
 	}
 	header := d.newHeader(kind, record)
 	header.XID = end.XID
@@ -153,9 +152,9 @@ func (d *Decoder) decodeRunningTransactions(record *wal.Record) error {
 }
 
 // abortTransaction discards the transaction or subtransaction that is in d.transactionEnd.
-func (d *Decoder) abortTransaction() {
+func (d *Decoder) abortTransaction() error {
 	end := &d.transactionEnd
-	t := d.transactions.findAbortedOwner(end)
+	t, err := d.transactions.findAbortedOwner(end)
 	if t != nil {
 		d.rowFiles.endPreview(t, true)
 	}
@@ -172,6 +171,7 @@ func (d *Decoder) abortTransaction() {
 	if t != nil && !isSubtransaction {
 		d.discardTransaction(t)
 	}
+	return err
 }
 
 // discardOpenTransactions handles a restart of the publisher, which ends every transaction that is
@@ -199,6 +199,7 @@ func (d *Decoder) resetBuffers(t *transaction) {
 	d.transactions.buffers.reset(&t.changes)
 	d.transactions.buffers.reset(&t.speculative)
 	d.transactions.resetToastValues(t)
+	d.transactions.resetEvictedXIDs(t)
 	t.tables.reset()
 	d.transactions.buffers.reset(&t.block)
 	d.rowFiles.detachRowFiles(t)

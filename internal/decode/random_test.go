@@ -3,9 +3,11 @@ package decode
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
+	"pgfanout/internal/base/vfs/vfstest"
 	"pgfanout/testbed/pgserver"
 )
 
@@ -88,6 +90,12 @@ func TestRandomTransactions(t *testing.T) {
 					f.runRandomTransaction(random, statements)
 				}
 				r := f.decodeAll()
+				r.compareWithPgoutput(*transactionCountFlag)
+				r.requireNothingHeld()
+
+				r = f.startRun(vfstest.NewMemory(), 0)
+				r.limits.maxXIDPageCount = math.MinInt // each new subtransaction evicts the others
+				requireNoError(t, r.feedRemainder())
 				r.compareWithPgoutput(*transactionCountFlag)
 				r.requireNothingHeld()
 			})

@@ -27,10 +27,13 @@ type limits struct {
 	maxUnpublishedSize int64
 	// maxInlineUnpublishedSize limits those that a Prepare entry has outside a row file.
 	maxInlineUnpublishedSize int64
+	// maxXIDPageCount limits the pages that subtransactions add to the transactionTable.
+	maxXIDPageCount int
 }
 
 var defaultLimits = limits{
 	largeTransactionSize: 8 << 20, blockSize: 256 << 10, minBlockSize: 4 << 10, maxUnpublishedSize: 16 << 20, maxInlineUnpublishedSize: 2 << 10,
+	maxXIDPageCount: 32 << 10,
 }
 
 // maxBlockRowSize is the size of the largest row of a published table that enters a block.
@@ -78,7 +81,7 @@ func (w *rowFileWriter) convertToLarge(t *transaction) error {
 	writerXID := t.xid
 	return w.transactions.visitMessages(&messages, func(xid pg.XID) { writerXID = xid }, func(message entry.Message) error {
 		if w.transactions.find(writerXID) != t {
-			t.isPreviewGrowing = false // the subtransaction has rolled back
+			t.isPreviewGrowing = false // the subtransaction has rolled back, or was evicted
 		}
 		return w.bufferInLargeTransaction(t, writerXID, message)
 	})

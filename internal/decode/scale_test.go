@@ -24,12 +24,13 @@ const syntheticRowSize = 1000
 // its index in the transaction, which the output must have in order.
 type syntheticLoad struct {
 	*run
-	t              testing.TB
-	insert         wal.Record
-	rowCountsByXID map[pg.XID]uint32
-	header         entry.Header
-	nextRowIndex   uint32
-	outputRowCount int
+	t                testing.TB
+	insert           wal.Record
+	rowCountsByXID   map[pg.XID]uint32
+	header           entry.Header
+	nextRowIndex     uint32
+	outputRowCount   int
+	omitsTopLevelXID bool // as every record of a subtransaction but its first
 }
 
 func recordOneInsert(t testing.TB) *fixture {
@@ -78,7 +79,9 @@ func (l *syntheticLoad) insertRow(topLevelXID, xid pg.XID) {
 	binary.LittleEndian.PutUint32(data[len(data)-syntheticRowSize+4:], l.rowCountsByXID[topLevelXID])
 	l.rowCountsByXID[topLevelXID]++
 	l.insert.XID = xid
-	l.insert.TopLevelXID = topLevelXID
+	if l.insert.TopLevelXID = topLevelXID; l.omitsTopLevelXID {
+		l.insert.TopLevelXID = 0
+	}
 	if err := l.decodeRecord(&l.insert); err != nil {
 		l.t.Fatal(err)
 	}
@@ -148,6 +151,28 @@ func TestSpilledTransactionsShareOneFileAndSurviveRestart(t *testing.T) {
 			t.Fatalf("%+v: the decoder holds %+v", scenario, statistics)
 		}
 	}
+}
+
+func TestSubtransactionsHaveBoundedMemory(t *testing.T) {
+	t.Parallel()
+	const pageCount, maxPageCount = 50_000, 40_000
+	l := startSyntheticLoad(recordOneInsert(t), vfstest.NewMemory(), 4<<20)
+	for index := range pg.XID(pageCount) {
+		l.insertRow(firstSyntheticXID, firstSyntheticXID+1+index*xidsPerPage)
+	}
+	if count := len(l.transactions.pages); count > maxPageCount {
+		t.Fatalf("expected at most %d pages of XIDs, actual %d", maxPageCount, count)
+	}
+	requireNoError(t, l.commitCheckpoint())
+	requireNoError(t, l.restore())
+	for _, index := range []pg.XID{0, 20_000, pageCount - 1} {
+		l.omitsTopLevelXID = true
+		l.insertRow(firstSyntheticXID, firstSyntheticXID+1+index*xidsPerPage)
+	}
+	if l.commit(firstSyntheticXID, pageCount*xidsPerPage); l.outputRowCount != pageCount+3 {
+		t.Fatalf("expected %d rows, actual %d", pageCount+3, l.outputRowCount)
+	}
+	l.requireNothingHeld()
 }
 
 func TestOpenTransactionDoesNotPinSpillSpace(t *testing.T) {

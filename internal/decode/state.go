@@ -68,6 +68,7 @@ func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	for count := r.ReadCount(); count > 0 && d.transactions.readTransaction(r, version, tables); {
 		count--
 	}
+	d.transactions.updateEvictedRange()
 	d.transactions.readSubtransactions(r)
 	encodedMirror := r.ReadBytes()
 	if version >= 2 {
@@ -137,6 +138,7 @@ func appendTransaction(dst []byte, t *transaction) []byte {
 	dst = codec.AppendList(codec.AppendInteger(dst, t.unpublished.size), t.unpublished.discardedOIDs, codec.AppendInteger)
 	dst = codec.AppendInteger(codec.AppendList(dst, t.unpublished.fileOIDs, codec.AppendInteger), t.unpublished.fileLSN)
 	dst = codec.AppendBool(codec.AppendList(dst, t.changedTables, codec.AppendInteger), t.lacksOrigins)
+	dst = codec.AppendList(dst, t.xidRuns, appendXIDRun)
 	return codec.AppendList(dst, t.toastValues, func(dst []byte, value toastValue) []byte {
 		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, value.oid), value.chunkCount), value.start), value.end)
 	})
@@ -164,7 +166,7 @@ func (s *transactionStore) readTransaction(r *codec.Reader, version uint32, tabl
 		}
 	}
 	for _, b := range t.listBuffers() {
-		if b != &t.block || version >= 3 {
+		if (b != &t.block || version >= 3) && (b != &t.evictedXIDs || version >= 5) {
 			s.readBuffer(r, b)
 		}
 	}
@@ -180,6 +182,9 @@ func (s *transactionStore) readTransaction(r *codec.Reader, version uint32, tabl
 		t.addChangedTable(0)
 	}
 	t.lacksOrigins = version < 4 || r.ReadBool()
+	if version >= 5 {
+		readXIDRuns(r, t)
+	}
 	t.toastValues = codec.ReadList(r, func(r *codec.Reader) toastValue {
 		value := toastValue{oid: codec.ReadInteger[pg.OID](r), chunkCount: codec.ReadInteger[uint32](r), start: readSize(r), end: readSize(r)}
 		if value.start > value.end || value.end > t.toastData.getSize() {

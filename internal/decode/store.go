@@ -21,9 +21,10 @@ const (
 // transactionStore holds the open and prepared transactions, and their buffers.
 type transactionStore struct {
 	transactionTable
-	buffers     bufferPool
-	assembly    []byte               // a message that spans pieces of a buffer
-	reservation largerow.Reservation // covers the results of growRowBuffer while they hold a large row
+	buffers      bufferPool
+	evictedRange xidRange             // contains the xidRuns of all transactions
+	assembly     []byte               // a message that spans pieces of a buffer
+	reservation  largerow.Reservation // covers the results of growRowBuffer while they hold a large row
 }
 
 // switchWriter makes xid the writer of the next messages in t.changes.

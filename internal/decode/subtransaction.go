@@ -19,14 +19,20 @@ func (d *Decoder) findOwner(record *wal.Record) (*transaction, error) {
 		return nil, nil
 	case record.TopLevelXID != 0:
 		return d.assignSubtransaction(record.XID, record.TopLevelXID)
-	case record.ResourceManager == wal.ManagerHeap, record.ResourceManager == wal.ManagerHeap2 && record.GetOpcode() == wal.OpcodeMultiInsert:
-		return d.transactions.findOrCreate(record.XID), nil
-	default:
-		return d.transactions.find(record.XID), nil
 	}
+	if err := d.transactions.restoreXID(record.XID); err != nil {
+		return nil, err
+	}
+	if record.ResourceManager == wal.ManagerHeap || record.ResourceManager == wal.ManagerHeap2 && record.GetOpcode() == wal.OpcodeMultiInsert {
+		return d.transactions.findOrCreate(record.XID), nil
+	}
+	return d.transactions.find(record.XID), nil
 }
 
 func (d *Decoder) assignSubtransaction(xid, topLevelXID pg.XID) (*transaction, error) {
+	if err := d.transactions.evictSubtransactions(d.limits.maxXIDPageCount); err != nil {
+		return nil, err
+	}
 	owner := d.transactions.findOrCreate(topLevelXID)
 	previous := d.transactions.find(xid)
 	if previous != nil && (previous == owner || previous.xid != xid) {
@@ -82,11 +88,17 @@ func (s *transactionStore) removeSubtransactions(t *transaction, subXIDs []pg.XI
 
 // findAbortedOwner returns the top-level transaction of an ABORT record, or nil. A
 // subtransaction that wrote no record itself is unknown, but its children identify the top level.
-func (s *transactionStore) findAbortedOwner(end *wal.TransactionEnd) *transaction {
+func (s *transactionStore) findAbortedOwner(end *wal.TransactionEnd) (*transaction, error) {
+	isKnown := s.find(end.XID) != nil
 	for _, xid := range end.SubXIDs {
+		if !isKnown {
+			if err := s.restoreXID(xid); err != nil {
+				return nil, err
+			}
+		}
 		if owner := s.find(xid); owner != nil && owner.xid != xid {
-			return owner
+			return owner, nil
 		}
 	}
-	return s.find(end.XID)
+	return s.find(end.XID), nil
 }

@@ -29,6 +29,9 @@ type transaction struct {
 	// isPreviewGrowing is true while the first row file has all published rows of changes.
 	isPreviewGrowing bool
 
+	evictedXIDs buffer // of subtransactions, each as a u32
+	xidRuns     []xidRun
+
 	toastData   buffer // the data of toastValues
 	toastValues []toastValue
 	speculative buffer // the message of an unconfirmed speculative insert
@@ -53,8 +56,8 @@ func insertOID(oids []pg.OID, oid pg.OID) []pg.OID {
 	return oids
 }
 
-func (t *transaction) listBuffers() [4]*buffer {
-	return [...]*buffer{&t.changes, &t.toastData, &t.speculative, &t.block}
+func (t *transaction) listBuffers() [5]*buffer {
+	return [...]*buffer{&t.changes, &t.toastData, &t.speculative, &t.block, &t.evictedXIDs}
 }
 
 // tableSet is a set of descriptors in the order of insertion.
