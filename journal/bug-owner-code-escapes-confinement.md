@@ -13,3 +13,8 @@ The search remains where no executor is possible: under `FORCE ROW LEVEL SECURIT
 **Test.** `testbed/compat/testdata/privileges.txt`; the scripts for the two races and for the deferred trigger.
 
 **Cost.** Tables of such owners with a constraint, default, partition or user-defined type are written through literals, and a copy inserts their rows instead of swapping tables. A partition that an earlier release created below a parent with code needs its repair SQL once.
+
+**Open: the race without an executor** (`new_domain_constraint_runs_as_applier_without_executor`). An owner can choose that case, by `FORCE ROW LEVEL SECURITY`. No check can close it:
+the server loads a domain's constraints, and calls their immutable functions, when the statement starts, and the owner can drop the constraint before a later check.
+No lock that a role can take delays `ALTER DOMAIN`. The statement needs a role that bypasses the policies but is otherwise the owner, and the applier creates no roles.
+What remains is to refuse every such table with a domain, array or composite type of a less privileged role, which would stop subscriptions that have no code.

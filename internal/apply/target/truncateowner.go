@@ -55,7 +55,13 @@ func (w *Writer) queueTruncateStatement(tables []*Table, e *executor, isDivided 
 	}
 	// Before version 17, rebuilding an index inlines its functions with the session's search_path.
 	codeContext.hasUserSearchPath = slices.ContainsFunc(tables, (*Table).HasCode)
-	sql := (&Truncation{Tables: tables}).formatStatement(slices.Compact(names))
+	truncation := &Truncation{Tables: tables}
+	for _, table := range tables {
+		if table.confinesDeletion() && truncation.canDelete() {
+			w.useExecutor(table.executor)
+		}
+	}
+	sql := truncation.formatStatement(slices.Compact(names))
 	if e != nil {
 		w.useExecutor(e)
 		sql = e.formatCall(pg.QuoteLiteral(sql), false)
