@@ -7,6 +7,6 @@
 
 **Cause.** The check for reordered ranges in `target/statement.go` calls `pgfanout.raise_failure`, which the owner cannot name.
 
-**Fix.** None was tried. `GRANT USAGE` on the schema ends the stop.
+**Fix.** The statement fails by an invalid cast, as for a conflict. The statement that fills an added column had the same mistake.
 
-**Test.** The script, which is expected to fail.
+**Test.** "a multirange of strings reaches a table that is written as its owner" in `testbed/compat/testdata/owner_statements.txt`.

@@ -129,6 +129,9 @@ type columnRow struct {
 	MayHaveNulls bool
 	// CanOwnerNameType reports that the table's owner has USAGE on TypeNamespace.
 	CanOwnerNameType bool
+	// DomainName is the column's domain as SQL, or empty if it has none, or the connection's role or the table's owner cannot name it.
+	DomainName            string
+	HasNotValidConstraint bool // in that domain, or in one below it
 
 	columnType        *typeNode // of TypeOID
 	isUTF8            bool      // a character of the column is one of UTF-8 on the connection
@@ -140,10 +143,11 @@ type columnRow struct {
 var columnsSQL = `
 WITH RECURSIVE typed AS (
   SELECT attnum, attname, atthasdef OR attidentity <> '' AS has_default, attidentity, attcollation, attstorage,
-    atttypid AS type, atttypmod AS modifier
+    atttypid AS type, atttypmod AS modifier, atttypid AS declared_type, false AS has_not_valid
   FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped
   UNION ALL
-  SELECT attnum, attname, true, attidentity, attcollation, attstorage, typbasetype, typtypmod
+  SELECT attnum, attname, true, attidentity, attcollation, attstorage, typbasetype, typtypmod, declared_type,
+    has_not_valid OR (SELECT bool_or(NOT convalidated) FROM pg_catalog.pg_constraint WHERE contypid = type) IS TRUE
   FROM typed, LATERAL (SELECT typbasetype, typtypmod, typnotnull FROM pg_catalog.pg_type WHERE oid = type AND typtype = 'd' OFFSET 0) t
 ), computed AS (
   SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum = number)
@@ -173,7 +177,10 @@ SELECT attnum, attname::text, pg_catalog.format_type(type, modifier), type,
   (SELECT collisdeterministic FROM pg_catalog.pg_collation WHERE oid = attcollation) IS NOT FALSE, typlen < 0, attstorage = 'p',
   attnum <> ALL (ARRAY(SELECT attnum FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum > 0 AND attnotnull))
     OR attnum = ANY (ARRAY(SELECT conkey[1] FROM pg_catalog.pg_constraint WHERE conrelid = $1 AND contype = 'n' AND NOT convalidated)),
-  type < 16384 OR pg_catalog.has_schema_privilege((SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1), typnamespace, 'USAGE')
+  type < 16384 OR pg_catalog.has_schema_privilege((SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1), typnamespace, 'USAGE'),
+  coalesce((SELECT pg_catalog.format('%s.%I', d.typnamespace::regnamespace, d.typname) FROM pg_catalog.pg_type d WHERE d.oid = declared_type AND declared_type <> type
+    AND pg_catalog.has_schema_privilege(d.typnamespace, 'USAGE')
+    AND pg_catalog.has_schema_privilege((SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1), d.typnamespace, 'USAGE')), ''), has_not_valid
 FROM typed, LATERAL (SELECT typlen, typnamespace, typname, typtype, typcategory, typelem FROM pg_catalog.pg_type WHERE oid = type AND typtype <> 'd' OFFSET 0) t`
 
 type indexRow struct {

@@ -93,6 +93,14 @@ func (b *builder) formatRaise(cause string) string {
 	return formatInvalidCast(fmt.Sprintf("conflict %x", cause))
 }
 
+// formatFailure is formatRaise for a cause that is no conflict.
+func (b *builder) formatFailure(cause *failure.Error) string {
+	if !b.isShapeOfOwner(b.shape) {
+		return GetRaiseSQL(cause)
+	}
+	return formatInvalidCast(encodeFailure(cause))
+}
+
 // formatInvalidCast uses a volatile function to keep the planner from evaluating the cast.
 func formatInvalidCast(cause string) string {
 	return "(CASE WHEN pg_catalog.random() >= 0::pg_catalog.float8 THEN " + pg.QuoteLiteral(causePrefix+cause) + " END)::pg_catalog.bool"

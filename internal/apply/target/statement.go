@@ -13,21 +13,22 @@ type builder struct {
 	name                  string   // of shape.partition, in place of the table's
 	inputs                []string // the select list of the row source
 	newValues             []string // by column
+	newTexts              []string // by column; the parameter of each that isText
 	oldValues             []string // by column; only for match columns
 	mask, tag, timeOffset string
 }
 
 func newBuilder(t *Table, s *shape) *builder {
-	b := &builder{Table: t, shape: s, name: s.partition.getScanName(), newValues: make([]string, len(t.Columns))}
+	b := &builder{Table: t, shape: s, name: s.partition.getScanName(), newValues: make([]string, len(t.Columns)), newTexts: make([]string, len(t.Columns))}
 	if s.hasNew() {
 		for index := range t.Columns {
-			b.newValues[index] = b.addColumnInput(&t.Columns[index])
+			b.newValues[index], b.newTexts[index] = b.addColumnInput(&t.Columns[index])
 		}
 	}
 	b.oldValues = slices.Clone(b.newValues)
 	if s.hasOld {
 		for _, index := range t.matchColumns {
-			b.oldValues[index] = b.addColumnInput(&t.Columns[index])
+			b.oldValues[index], _ = b.addColumnInput(&t.Columns[index])
 		}
 	}
 	if s.hasUnchanged {
@@ -72,20 +73,21 @@ func (b *builder) addParameter(typeName string) string {
 
 // addColumnInput casts to the base type only: an explicit cast to the declared type would truncate
 // a value that assignment rejects.
-func (b *builder) addColumnInput(column *Column) string {
+func (b *builder) addColumnInput(column *Column) (value, parameter string) {
 	if !column.isText {
-		return b.addInput(column.baseType)
+		return b.addInput(column.baseType), ""
 	}
-	text := b.addInput("pg_catalog.text")
+	parameter = b.addInput("pg_catalog.text")
+	text := parameter
 	if column.intermediateType != "" {
 		text = fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN pg_catalog.concat(%[1]s::%s) END", text, column.intermediateType)
 	}
 	if column.columnType.mayMergeRanges {
 		text = fmt.Sprintf(`CASE WHEN pg_catalog.textne(%s::%s::pg_catalog.text, %[1]s) IS NOT TRUE THEN %[1]s WHEN %[3]s IS NULL THEN NULL END`, text, column.baseType,
-			GetRaiseSQL(b.newSchemaError("column %s would reorder or merge the ranges of a value, because its range type has another collation than the publisher's; "+
+			b.formatFailure(b.newSchemaError("column %s would reorder or merge the ranges of a value, because its range type has another collation than the publisher's; "+
 				"create that type on the subscriber as it is on the publisher", column.name)))
 	}
-	return text + "::" + column.baseType
+	return text + "::" + column.baseType, parameter
 }
 
 func (b *builder) getSource() string {
@@ -163,7 +165,7 @@ func (b *builder) getUpdatedValue(index int) string {
 func (b *builder) getAssignments() (assignments, conditions []string) {
 	var keyAssignment []string
 	for index, column := range b.Columns {
-		assignment := column.name + " = " + b.getUpdatedValue(index)
+		assignment := column.name + " = " + b.getAssignedValue(index)
 		isSameKey := !b.shape.hasOld && slices.Contains(b.matchColumns, index)
 		switch {
 		case column.isIdentityAlways && isSameKey, strings.ContainsRune(b.shape.unchangedColumns, rune(index)):
