@@ -19,44 +19,59 @@ func (w *entryWriter) reconcileTables() error {
 	}
 	w.writer.Conn.ParseUnnamed(w.copy.staged.GetLockSQL(w.copy.mayLackPartition))
 	w.writer.Conn.QueueUnnamed()
-	for _, message := range w.copy.staged.ListDefinitions(w.copy.hasEntryFailed) {
+	messages := w.copy.staged.ListDefinitions(w.copy.hasEntryFailed)
+	var missedChanges []schema.TableChange
+	for _, message := range messages {
 		changes, err := entry.ParseSchemaChange(message)
 		for index := 0; err == nil && index < len(changes); index++ {
-			err = w.reconcileExistingTable(changes[index])
-		}
-		if err == nil {
-			err = w.applySchemaChange(message)
+			missedChanges, err = w.appendMissedChange(missedChanges, changes[index])
 		}
 		if err != nil {
+			return err
+		}
+	}
+	// The tables of a hierarchy share their columns, so one message must rename them.
+	if missedChanges != nil {
+		messages = slices.Insert(slices.Clone(messages), 0, entry.AppendSchemaChange(nil, missedChanges))
+	}
+	for _, message := range messages {
+		if err := w.applySchemaChange(message); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// reconcileExistingTable renames the columns that received the publisher's values under other names. If a row
-// has found no partition, it also adds the publisher's partitions to a table that has none of them.
-func (w *entryWriter) reconcileExistingTable(change schema.TableChange) error {
+// appendMissedChange appends the change, if any, that renames the columns which received the publisher's values under other names. If a row
+// has found no partition, that also adds the publisher's partitions to a table that has none of them.
+func (w *entryWriter) appendMissedChange(missedChanges []schema.TableChange, change schema.TableChange) ([]schema.TableChange, error) {
 	var table *ddl.Table
 	err := w.queryTransaction(func() (err error) {
 		table, err = newDDLRunner(w, &change).readTable(&change)
 		return err
 	})
 	if table == nil {
-		return err
+		return missedChanges, err
 	}
 	before := *change.After.Table
 	before.Columns = slices.Clone(before.Columns)
+	receivers := map[string]int16{} // the publisher's number, by the name of the column that has its values
 	for index, published := range before.Columns {
 		for _, column := range table.Columns {
 			if column.Number == table.Records[before.OID][published.Number] {
 				before.Columns[index].Name = column.Name
+				receivers[column.Name] = published.Number
 			}
 		}
 	}
+	// A column that has taken the former name of another is new.
+	before.Columns = slices.DeleteFunc(before.Columns, func(column schema.Column) bool {
+		number, isTaken := receivers[column.Name]
+		return isTaken && number != column.Number
+	})
 	change.Before = &schema.SliceTable{Table: before.Seal(), Definition: change.After.Definition}
 	if before.ID == change.After.Table.ID && (!w.copy.mayLackPartition || len(change.Partitions) == 0) {
-		return nil
+		return missedChanges, nil
 	}
-	return w.applySchemaChange(entry.AppendSchemaChange(nil, []schema.TableChange{change}))
+	return append(missedChanges, change), nil
 }
