@@ -1,10 +1,21 @@
-# A replaced constraint remains on the subscriber (open)
+# A replaced constraint remained on the subscriber
 
 **Found by.** Independent tests, by models (`known/replaced_check_survives_type_change`, `known/dropped_constraint_of_unused_domain_remains`,
 `schema/replaced_unique_keeps_nulls_not_distinct`).
 
-**Symptom.** A valid row is a conflict until an operator drops the constraint.
+**Symptom.** A valid row was a conflict until an operator dropped the constraint.
 
-**Cause.** The comparison of definitions ignores a CHECK's operators across a type change, the constraints of a domain outside the slice, and `NULLS NOT DISTINCT`.
+**Cause.** The comparison of definitions ignored a CHECK's operators across a type change, the constraints of a domain outside the slice, and `NULLS NOT DISTINCT`.
 
-**Tried.** Nothing. A fix seems to need more information in the relay's catalog mirror.
+**Fix.** The catalog mirror has `indnullsnotdistinct`. For a type change, the subscriber's own conversion decides: if its constraint had the publisher's
+old digest, and lacks the new one afterwards, the publisher has replaced it. That covers unique indexes and exclusion constraints too.
+
+**Rejected.** Dropping every constraint whose digest changes, which a plain conversion from `integer` to `bigint` does too.
+
+**Test.** `replaced_constraints.txt`.
+
+**Limit.** The digests of user-defined functions and operators differ between servers, so such a constraint stays. So does an index that a relay mirrored before checkpoint version 4, unless that was 0.3.0.
+
+**The domain remains a stop.** A domain that enters the slice with a constraint that the publisher lacks may have lost it there, or the subscriber's owner may have added it.
+Both give the same definitions, and a relay that starts after the drop cannot know of it. Dropping it would remove the owner's constraints, which several scenarios of `privileges.txt` create.
+The conflict names the constraint, and a scenario shows that dropping it resumes the subscription.

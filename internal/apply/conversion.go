@@ -49,6 +49,24 @@ func (e columnEditor) finishConversions(changes []*schema.TableChange) (err erro
 	return err
 }
 
+// dropReplacedConstraints follows finishConversions.
+func (e columnEditor) dropReplacedConstraints(constraints []ddl.ConvertedConstraint) error {
+	e.catalog = nil
+	for _, constraint := range constraints {
+		if err := e.readCatalog(); err != nil {
+			return err
+		}
+		isReplaced, err := e.catalog.IsReplaced(e.sessionContext, e.store.Conn, constraint)
+		if isReplaced && err == nil {
+			err = e.runOptional(func(g *ddl.Generator) { g.DropReplacedConstraint(constraint) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // hasDroppedKey reports whether a copy cannot match the existing rows by the key that they had.
 func hasDroppedKey(change *schema.TableChange) bool {
 	return change.Before != nil && slices.ContainsFunc(change.Before.Table.ListKeyNumbers(), func(number int16) bool { return slices.Contains(change.DroppedColumns, number) })
@@ -89,6 +107,12 @@ func (e columnEditor) convertRemainingColumns(change *schema.TableChange) error 
 	return e.recordNewColumns(change, table)
 }
 
+// isEmptiedByTransaction reports whether a table had no row when the publisher rewrote it. The changes that have removed
+// the subscriber's rows then follow the message, with values of the former type.
+func isEmptiedByTransaction(change *schema.TableChange) bool {
+	return change.Rows == schema.RowsKept && change.IsFullyPublished && change.Rewrite.FileNode != 0 && !change.HasRemoval(schema.RemovalRewritten)
+}
+
 // ownerRepairSQL selects the statements that give the current role the table $1 and its descendants.
 const ownerRepairSQL = `
 WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
@@ -119,6 +143,8 @@ func (e columnEditor) convertColumn(change *schema.TableChange, table *ddl.Table
 		return e.runRequired(func(g *ddl.Generator) { g.AddColumn(change, conversion.After, nil) })
 	case change.Rows == schema.RowsCopied && change.IsFullyPublished && table.HasLocalValues(change):
 		return newLostValuesError(change, table, "its type changed to "+conversion.FormatType()).WithColumn(column.Name)
+	case isEmptiedByTransaction(change) && column.OwnerOID == table.OID && !isInheritanceMember:
+		return e.requestCopy(change, "one transaction has removed its rows and changed the type of a column")
 	}
 	if err = e.requireWholeHierarchy(column.Owner, ""); err != nil {
 		return err

@@ -35,6 +35,10 @@ func (e schemaEditor) applyChanges() error {
 	if err := e.readCatalog(); err != nil {
 		return err
 	}
+	convertedConstraints, err := e.catalog.ReadConvertedConstraints(e.sessionContext, e.store.Conn, e.changes)
+	if err != nil {
+		return err
+	}
 	e.schema.updateTrees(e.changes)
 	if err := tableClaimer(e).checkReturningTables(); err != nil {
 		return err
@@ -59,7 +63,7 @@ func (e schemaEditor) applyChanges() error {
 		return err
 	}
 	e.catalog = nil
-	err := tableNamer(e).assignTableNames()
+	err = tableNamer(e).assignTableNames()
 	if err == nil {
 		err = tableNamer(e).requireNoStaleReaders()
 	}
@@ -87,6 +91,9 @@ func (e schemaEditor) applyChanges() error {
 	}
 	if err == nil {
 		err = columnEditor(e).finishConversions(remaining[convertedCount:])
+	}
+	if err == nil {
+		err = columnEditor(e).dropReplacedConstraints(convertedConstraints)
 	}
 	if err == nil {
 		err = tableClaimer(e).renewRetirements(unwrittenOIDs)

@@ -101,6 +101,7 @@ type Index struct {
 	Columns                         []string
 	IsUnique, IsPrimary, IsIdentity bool
 	IsInherited                     bool // from the index of a partitioned table
+	HasEqualNulls                   bool // NULLS NOT DISTINCT
 }
 
 // Constraint is a constraint of the subscriber other than a column's NOT NULL, or a unique index without one.

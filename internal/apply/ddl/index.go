@@ -58,6 +58,16 @@ func findEquivalent(version *schema.SliceTable, index schema.Index) *schema.Inde
 		findElement(candidates, func(other schema.Index) bool { return other.OID == index.OID }), findElement(candidates, func(schema.Index) bool { return true }))
 }
 
+// findSuccessorIndex is findEquivalent for an index of Before. One that admits several NULL values does not succeed one that rejects them.
+func findSuccessorIndex(change *schema.TableChange, before schema.Index) *schema.Index {
+	if before.Has(schema.IndexNullsNotDistinct) && !slices.ContainsFunc(listIndexes(change.After), func(after schema.Index) bool {
+		return after.Has(schema.IndexNullsNotDistinct) && isEnforceable(after) == isEnforceable(before) && slices.Equal(after.Columns, before.Columns)
+	}) {
+		return nil
+	}
+	return findEquivalent(change.After, before)
+}
+
 // isConcurrent reports whether the other version of a table shows that an index is built or dropped CONCURRENTLY.
 func isConcurrent(other *schema.SliceTable, index schema.Index) bool {
 	return other != nil && slices.ContainsFunc(other.Definition.Indexes, func(candidate schema.Index) bool {
@@ -96,7 +106,7 @@ func isIndexObsolete(change *schema.TableChange, table *Table, existing Index) b
 	origin := cmp.Or(findOrigin(change.Before, table, existing), findElement(listIndexes(change.Before), func(index schema.Index) bool {
 		return index.IsKey() && existing.IsUnique && slices.Equal(existing.Columns, listColumnNames(change.Before.Table, index))
 	}))
-	return origin != nil && (findEquivalent(change.After, *origin) == nil ||
+	return origin != nil && (findSuccessorIndex(change, *origin) == nil && (existing.HasEqualNulls || findEquivalent(change.After, *origin) == nil) ||
 		existing.IsPrimary && slices.ContainsFunc(origin.Columns, func(number int16) bool { return isRelaxed(change, number) }))
 }
 
@@ -252,7 +262,8 @@ func (g *Generator) addIndexes(change *schema.TableChange) {
 		exists := slices.ContainsFunc(table.Indexes, func(existing Index) bool {
 			return slices.Equal(existing.Columns, names) && (existing.IsUnique == isUnique || existing.Name == index.Name)
 		})
-		if index.IsKey() || names == nil || findEquivalent(change.Before, index) != nil || exists {
+		earlier := findEquivalent(change.Before, index)
+		if index.IsKey() || names == nil || earlier != nil && findSuccessorIndex(change, *earlier) != nil || exists {
 			continue
 		}
 		command := "CREATE INDEX"

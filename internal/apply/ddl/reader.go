@@ -58,7 +58,7 @@ const (
 	indexesSQL = ancestorsSQL + `SELECT indexrelid, relname::text,
 		coalesce((SELECT conname::text FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype <> 'f'), ''),
 		ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid AND attnum = number) FROM unnest(indkey[0:indnkeyatts - 1]) number),
-		indisunique, indisprimary, indisreplident, relispartition FROM ` + indexClassSQL + `
+		indisunique, indisprimary, indisreplident, relispartition, indnullsnotdistinct FROM ` + indexClassSQL + `
 		WHERE indrelid = (SELECT oid FROM c) AND indisvalid AND indexprs IS NULL AND indpred IS NULL ORDER BY indexrelid::int8` // the cast avoids a scan of all indexes
 
 	indexClassSQL = `pg_index, LATERAL (SELECT relname, relispartition FROM pg_class WHERE oid = indexrelid OFFSET 0) i`

@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -65,26 +64,15 @@ func ReadReplacedDependents(ctx context.Context, records *store.Store, subject S
 
 // readExpressionDigests returns schema.Constraint.ExpressionDigest for the CHECK constraints, exclusion constraints and indexes among oids.
 func readExpressionDigests(ctx context.Context, conn *pgx.Conn, oids []pg.OID) ([]uint32, error) {
-	digestTree := func(tree *string) []byte {
-		if tree == nil {
-			return nil
-		}
-		return schema.DigestExpression([]byte(*tree))
-	}
-	rows, _ := conn.Query(ctx, `SELECT NULL::int2[], conbin::text, NULL FROM pg_constraint WHERE oid = ANY ($1) AND contype = 'c'
-		UNION ALL SELECT indkey::int2[], indexprs::text, indpred::text FROM pg_index
+	rows, _ := conn.Query(ctx, `SELECT NULL::int2[], conbin::text, '' FROM pg_constraint WHERE oid = ANY ($1) AND contype = 'c'
+		UNION ALL SELECT `+indexTreesSQL+` FROM pg_index
 		WHERE indexrelid = ANY ($1 || ARRAY(SELECT conindid FROM pg_constraint WHERE oid = ANY ($1) AND contype = 'x'))`, oids) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (uint32, error) {
-		var numbers []int16
-		var expression, predicate *string
-		if err := row.Scan(&numbers, &expression, &predicate); err != nil {
+		trees, err := pgx.RowToStructByPos[expressionTrees](row)
+		if err != nil {
 			return 0, err
 		}
-		if numbers == nil {
-			return binary.LittleEndian.Uint32(digestTree(expression)), nil
-		}
-		columns, err := binary.Append(nil, binary.LittleEndian, numbers)
-		return schema.DigestIndex(columns, digestTree(expression), digestTree(predicate), 0), err
+		return trees.computeDigest(), nil
 	})
 }
 

@@ -149,6 +149,7 @@ const (
 	indexOptions
 	indexPredicate
 	indexExpressions
+	indexHasEqualNulls
 )
 
 // The fields of a pg_namespace row.
@@ -240,7 +241,7 @@ const (
 )
 
 // maxFieldCount is the number of fields of the widest row.
-const maxFieldCount = max(classPartitionBound, indexExpressions) + 1
+const maxFieldCount = max(classPartitionBound, indexHasEqualNulls) + 1
 
 var definitions = [...]definition{
 	pgClass: {name: "pg_class", oid: 1259, groupField: classOID, keyField: noField, columns: []columnDefinition{
@@ -270,6 +271,7 @@ var definitions = [...]definition{
 		indexIsUnique: {name: "indisunique"}, indexIsExclusion: {name: "indisexclusion"}, indexOperatorClasses: {name: "indclass", kind: kindOIDVector},
 		indexOptions:     {name: "indoption", kind: kindVector},
 		indexExpressions: {name: "indexprs", kind: kindExpression}, indexPredicate: {name: "indpred", kind: kindExpression},
+		indexHasEqualNulls: {name: "indnullsnotdistinct"},
 	}},
 	pgNamespace: {name: "pg_namespace", oid: 2615, groupField: namespaceOID, keyField: noField, columns: []columnDefinition{
 		namespaceOID: {name: "oid"}, namespaceName: {name: "nspname", kind: kindName},

@@ -115,12 +115,13 @@ func getKeyColumns(index *fields) []int16 {
 
 func getIndexProperties(index *fields) (properties schema.IndexProperties) {
 	for property, isSet := range map[schema.IndexProperties]bool{
-		schema.IndexPrimary:    index.getBool(indexIsPrimary),
-		schema.IndexIdentity:   index.getBool(indexIsIdentity),
-		schema.IndexUnique:     index.getBool(indexIsUnique),
-		schema.IndexDeferrable: !index.getBool(indexIsImmediate),
-		schema.IndexTemporal:   index.getBool(indexIsExclusion),
-		schema.IndexInvalid:    !index.getBool(indexIsValid),
+		schema.IndexPrimary:          index.getBool(indexIsPrimary),
+		schema.IndexIdentity:         index.getBool(indexIsIdentity),
+		schema.IndexUnique:           index.getBool(indexIsUnique),
+		schema.IndexDeferrable:       !index.getBool(indexIsImmediate),
+		schema.IndexTemporal:         index.getBool(indexIsExclusion),
+		schema.IndexNullsNotDistinct: index.getBool(indexHasEqualNulls),
+		schema.IndexInvalid:          !index.getBool(indexIsValid),
 	} {
 		if isSet {
 			properties |= property

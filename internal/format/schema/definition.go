@@ -85,6 +85,8 @@ const (
 	IndexDeferrable
 	IndexTemporal // its last column is WITHOUT OVERLAPS
 	IndexInvalid  // a concurrent build or drop is in progress
+	// IndexNullsNotDistinct may be absent if the index is older than version 4 of the catalog checkpoint.
+	IndexNullsNotDistinct
 )
 
 // Has reports whether the index has any of properties.
