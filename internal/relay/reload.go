@@ -8,12 +8,17 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 )
 
 var errRestartRequired = errors.New("the configuration of the publisher or of this relay has changed")
+
+// settleDelay is the time for which a changed file must stay the same. The beginning of a file can be valid, and
+// would remove the relays and subscriptions that follow it.
+const settleDelay = time.Second
 
 // configWatcher holds the latest valid contents of the configuration file.
 type configWatcher struct {
@@ -33,8 +38,8 @@ func newConfigWatcher(cfg *config.Config, relayName string, logger *slog.Logger)
 
 func (w *configWatcher) getConfig() *config.Config { return w.current.Load() }
 
-// reloadFile keeps the previous configuration if the file is invalid for this relay, as it is while an
-// editor writes it.
+// reloadFile keeps the previous configuration if the file is invalid for this relay, or is still being written.
+// After a change it takes settleDelay.
 func (w *configWatcher) reloadFile() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -58,6 +63,10 @@ func (w *configWatcher) reloadFile() error {
 		return err
 	}
 	if w.text != nil {
+		time.Sleep(settleDelay)
+		if settled, err := os.ReadFile(path); err != nil || !bytes.Equal(settled, text) {
+			return err // the next call examines the new contents
+		}
 		w.logger.Info("configuration reloaded", "relay_count", len(cfg.Relays), "subscription_count", len(cfg.Subscriptions))
 	}
 	w.text = text

@@ -50,6 +50,9 @@ func (s *server) waitForLog(ctx context.Context) *changelog.Log {
 }
 
 func (s *server) serveSubscription(ctx context.Context, request protocol.StreamRequest, output *protocol.Sender) error {
+	if request.Generation == 0 {
+		_ = s.config.reloadFile() // a new slot must not get an outdated definition; the periodic reload logs a failure
+	}
 	subscription, err := s.config.findSubscription(request.Subscription)
 	if err != nil {
 		return err
