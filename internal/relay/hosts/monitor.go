@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -81,6 +83,7 @@ type Monitor struct {
 	mutex         sync.Mutex // guards the fields below and the observation of each watcher
 	removedRelays []string
 	lastPrimary   Primary
+	slotLocks     map[pg.Timestamp]*semaphore.Weighted // by the start time of a server
 }
 
 // NewMonitor returns a monitor that knows no primary until Run has found one.
@@ -90,6 +93,7 @@ func NewMonitor(options Options) (*Monitor, error) {
 		return nil, err
 	}
 	m := &Monitor{options: options, control: controlConnection{connection: newConnection(controlSettings)}, createdAt: time.Now()}
+	m.slotLocks = map[pg.Timestamp]*semaphore.Weighted{}
 	for _, host := range hosts {
 		m.watchers = append(m.watchers, &watcher{monitor: m, host: host, connection: newConnection(publisher.GetPollSettings(options.RelayName)), err: ErrNotContacted})
 	}

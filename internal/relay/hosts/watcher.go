@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -113,8 +114,24 @@ func (w *watcher) recordObservation(observed Primary) {
 	}
 }
 
+// getSlotLock returns the lock on the physical slots of a running server, to which several hosts may lead. A slot is briefly
+// absent while it is saved, and another watcher would create it at a later position.
+func (m *Monitor) getSlotLock(status publisher.HostStatus) *semaphore.Weighted {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.slotLocks[status.StartTime] == nil {
+		m.slotLocks[status.StartTime] = semaphore.NewWeighted(1)
+	}
+	return m.slotLocks[status.StartTime]
+}
+
 func (w *watcher) maintainSlots(ctx context.Context, conn *pgx.Conn, observed Primary) error {
 	m := w.monitor
+	lock := m.getSlotLock(observed.Status)
+	if !lock.TryAcquire(1) {
+		return nil
+	}
+	defer lock.Release(1)
 	m.mutex.Lock()
 	removedRelays := m.removedRelays
 	m.mutex.Unlock()
@@ -209,6 +226,11 @@ func (w *watcher) reserveSlot(ctx context.Context, conn *pgx.Conn, status publis
 func (m *Monitor) ReserveSlot(ctx context.Context, primary Primary, isFresh bool) (restartLSN pg.LSN, err error) {
 	w := m.findWatcher(primary.Host)
 	err = w.connection.runOperation(ctx, w.host, func(ctx context.Context, conn *pgx.Conn) error {
+		lock := m.getSlotLock(primary.Status)
+		if err := lock.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer lock.Release(1)
 		if isFresh {
 			w.hasSlot = false
 			if err := w.getSlot(primary.Status).Drop(ctx, conn); err != nil {
