@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pgfanout/internal/config"
+	"pgfanout/internal/protocol/credential"
 	"pgfanout/testbed/topology"
 )
 
@@ -77,7 +79,29 @@ func TestErasedSlotIsStoredAsLost(t *testing.T) {
 	t.Parallel()
 	top := topology.StartForTest(t, newItemOptions("copy"))
 	stopApplier(t, top, top.Subscribers[0])
+	requireNoError(t, top.Relays[0].Stop(t.Context()))
 	top.Publisher.MustExec(t, "DELETE FROM pgfanout.slots")
+	requireNoError(t, top.Publisher.Server.Restart(t.Context()))
+	requireNoError(t, top.Relays[0].Start())
 	requireLost(t, top, top.Subscribers[0], "erased it")
 	resyncSubscriber(t, top, top.Subscribers[0])
+}
+
+func TestRefusedApplierDoesNotStoreDroppedSlot(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions("copy")
+	options.RelayCount = 2
+	top := topology.StartForTest(t, options)
+	subscriber := top.Subscribers[0]
+	waitForCheckpoint(t, top, top.Relays...)
+	stopApplier(t, top, subscriber)
+	requireNoError(t, newClient(t, &config.Config{}, top.Relays[0].Address, credential.Identity{}).DropSlot(t.Context(), subscriber.Name))
+	requireNoError(t, subscriber.Applier.Start())
+	if exitCode, err := subscriber.Applier.Wait(t.Context()); exitCode != 3 {
+		t.Fatalf("exit code of the applier: expected 3, actual %d, error %v", exitCode, err)
+	}
+	if count := top.Publisher.MustQueryText(t, "SELECT count(*) FROM pgfanout.slots"); count != "0" {
+		t.Fatalf("slot count: expected 0, actual %s", count)
+	}
+	resyncSubscriber(t, top, subscriber)
 }

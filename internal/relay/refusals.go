@@ -89,7 +89,7 @@ func (a slotAdministrator) recordRefusal(ctx context.Context, name string, cause
 	}
 	// The next refusal repeats a write that fails.
 	_, _ = a.slots.Update(ctx, name, func(stored slot.Slot) (slot.Slot, error) {
-		if stored.Generation != current.Generation {
+		if stored.Generation != current.Generation || a.slots.WasDropped(name) {
 			return stored, nil
 		}
 		if stored.Generation == 0 { // a failover or a restore has erased its creation

@@ -2,6 +2,7 @@ package slotstore
 
 import (
 	"maps"
+	"slices"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher/slot"
@@ -48,6 +49,28 @@ func (c *localCopy) updateAnchors(isNewIncarnation bool) {
 	maps.DeleteFunc(c.UncheckedAnchors, func(name string, confirmed ConfirmedAnchor) bool {
 		return isObsolete(name, confirmed) || findSlot(c.Slots, name).ConfirmedLSN >= confirmed.Anchor.LSN
 	})
+}
+
+// maxDroppedNameCount bounds localCopy.DroppedNames, of which the latest are kept.
+const maxDroppedNameCount = 1024
+
+// updateDroppedNames adds the slots that have disappeared within one incarnation of the primary.
+func (c *localCopy) updateDroppedNames(previous *localCopy) {
+	names := slices.Clone(c.DroppedNames)
+	if previous.Incarnation == c.Incarnation {
+		for _, current := range previous.Slots {
+			names = append(names, current.Name)
+		}
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return findSlot(c.Slots, name).Generation != 0 })
+	c.DroppedNames = names[max(0, len(names)-maxDroppedNameCount):]
+}
+
+// WasDropped reports whether a slot is absent because a command has removed it.
+func (s *Store) WasDropped(name string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.local.DroppedNames, name)
 }
 
 // ListUncheckedAnchors returns, by slot name, the anchors that a change of the primary may have erased.

@@ -40,6 +40,8 @@ type localCopy struct {
 	// incarnations, until they are found in the log.
 	Anchors          map[string]ConfirmedAnchor `json:"anchors"`
 	UncheckedAnchors map[string]ConfirmedAnchor `json:"unchecked_anchors"`
+	// DroppedNames lists the absent slots that no failover or restore can have erased.
+	DroppedNames []string `json:"dropped_names"`
 }
 
 // Store is safe for concurrent use.
@@ -250,6 +252,7 @@ func (s *Store) replaceLocalCopy(primary hosts.Primary, slots, former []slot.Slo
 	s.local.Slots = slots
 	s.local.FormerSlots = former
 	s.local.updateAnchors(previous.Incarnation != s.local.Incarnation)
+	s.local.updateDroppedNames(&previous)
 	s.revokeAdmissions(previous.Slots, slots)
 	s.mutex.Unlock()
 	for _, current := range slots {
