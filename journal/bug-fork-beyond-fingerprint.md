@@ -16,5 +16,20 @@ retained from each standby's checkpoint, up to half of the limits.
 
 **Cost:** Disk: a lagging standby retains up to half of max_log_size.
 
-**Rejected or open:** A log is still followed without proof if it has no fingerprint, as in the second after a refill, or if a new standby
-lacks only the segment in which the fingerprint starts. Refusing those would lose all slots at ordinary failovers.
+## The remainder: a log without a comparable fingerprint
+
+**Found by** a review of that fix, by a model. It was shown on `FindFork` alone, not with servers.
+
+**Cause:** A log was still followed without proof if it had no fingerprint, as after a bootstrap or a refill, or if the server lacked only the
+segment in which the fingerprint starts.
+
+**Fix:** Another incarnation is followed only as far as a fingerprint proves. So that ordinary failovers still have one, a refill receives the peer's
+fingerprints, and a bootstrap stores an empty one at its start, which the claim on the publisher proves. Only data of 0.1.0, which stored no
+incarnation either, is followed once by its timeline history.
+
+**Rejected:** Starting fingerprints at checkpoint records too. A segment switch already restarts them, so it would gain little for a new format.
+
+**Test:** `TestLogIsFollowedOnlyAsFarAsAFingerprintProves`, `TestFetchReceivesFingerprints`.
+
+**Cost:** A relay that stopped within 1 MiB after the start of a segment, and whose new primary lacks the previous segment, now rebuilds its data.
+A sole relay then loses its slots explicitly. A listed standby retains that segment.

@@ -220,11 +220,8 @@ func (r *relay) checkHostStatus(status publisher.HostStatus) error {
 		metadata.SystemID, metadata.Database, status.SystemID, status.Database, r.settings.DataDirectory)
 }
 
-// acceptFormerPrimary abandons the commits that former lacks. It does nothing if former is nil.
+// acceptFormerPrimary abandons the commits that former lacks.
 func (r *relay) acceptFormerPrimary(former *hosts.FormerPrimaryError) error {
-	if former == nil {
-		return nil
-	}
 	r.logger.Warn("following a former primary, as resync requested", "host", former.Host, "timeline", former.Incarnation.Timeline)
 	return r.store.AcceptFormerPrimary(former.Incarnation)
 }

@@ -126,7 +126,7 @@ func (s *server) handleData(writer http.ResponseWriter, request *http.Request, s
 	if err := http.NewResponseController(writer).SetReadDeadline(time.Time{}); err != nil {
 		return err
 	}
-	transfer.NewHandler(s.store.OpenCheckpoint, s.logger).ServeHTTP(writer, request)
+	transfer.NewHandler(s.store.OpenCheckpoint, s.store.ListFingerprints, s.logger).ServeHTTP(writer, request)
 	return nil
 }
 
@@ -141,13 +141,13 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request,
 	return nil
 }
 
-func (s *server) newSlotHandler(operation func(ctx context.Context, name string) error) handler {
+func (s *server) newSlotHandler(operation func(ctx context.Context, name string, sender caller) error) handler {
 	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
 		var slotRequest protocol.SlotRequest
 		if err := sender.readSlotRequest(request, maxSmallRequestSize, &slotRequest, &slotRequest.Subscription); err != nil {
 			return err
 		}
-		protocol.WriteResponse(writer, struct{}{}, operation(request.Context(), slotRequest.Subscription))
+		protocol.WriteResponse(writer, struct{}{}, operation(request.Context(), slotRequest.Subscription, sender))
 		return nil
 	}
 }

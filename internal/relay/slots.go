@@ -10,7 +10,9 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/protocol/credential"
 	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
 )
 
@@ -54,21 +56,25 @@ func (a slotAdministrator) acceptReport(ctx context.Context, report protocol.Rep
 	return a.checkSlot(ctx, report.Subscription, int64(report.Generation), report.AppliedLSN)
 }
 
-func (a slotAdministrator) resetSlot(ctx context.Context, name string) error {
+func (a slotAdministrator) resetSlot(ctx context.Context, name string, sender caller) error {
+	_ = a.config.reloadFile() // the periodic reload logs a failure
 	subscription, err := a.config.findSubscription(name)
 	if err != nil {
 		return err
 	}
-	if err := a.acceptFormerPrimary(a.findSoleFormerPrimary()); err != nil {
-		return err
+	if former := a.findSoleFormerPrimary(); former != nil {
+		if err := a.abandonSuccessor(former, sender); err != nil {
+			return err
+		}
 	}
 	if err := a.waitForCurrentPrimary(ctx); err != nil {
 		return err
 	}
 	// A peer that has followed a successor learns of the operator's choice from this relay.
 	primary := a.hosts.GetLastPrimary()
-	if slices.ContainsFunc(a.peers.ListPeers(), func(peer peers.Peer) bool { return peer.Status.Timeline > primary.Status.Timeline }) {
-		if err := a.store.AcceptFormerPrimary(primary.Status.GetIncarnation()); err != nil {
+	hasSuccessor := slices.ContainsFunc(a.peers.ListPeers(), func(peer peers.Peer) bool { return peer.Status.Timeline > primary.Status.Timeline })
+	if incarnation := primary.Status.GetIncarnation(); hasSuccessor && incarnation != a.store.GetMetadata().AcceptedIncarnation {
+		if err := a.abandonSuccessor(&hosts.FormerPrimaryError{Host: primary.Host.String(), Incarnation: incarnation}, sender); err != nil {
 			return err
 		}
 	}
@@ -83,7 +89,16 @@ func (a slotAdministrator) resetSlot(ctx context.Context, name string) error {
 	return err
 }
 
-func (a slotAdministrator) dropSlot(ctx context.Context, name string) error {
+// abandonSuccessor follows a former primary. That affects every subscription, so the credential of one does not permit it.
+func (a slotAdministrator) abandonSuccessor(former *hosts.FormerPrimaryError, sender caller) error {
+	if sender.requireRole(credential.RoleOperator) != nil {
+		return protocol.NewError(protocol.CodeForbidden, "publisher %s is a former primary, and a resync would abandon the commits of its successor for all subscriptions; "+
+			"start the successor, or run resync with the operator's credential", former.Host)
+	}
+	return a.acceptFormerPrimary(former)
+}
+
+func (a slotAdministrator) dropSlot(ctx context.Context, name string, _ caller) error {
 	if err := a.waitForCurrentPrimary(ctx); err != nil {
 		return err
 	}

@@ -11,12 +11,15 @@ const (
 
 // Fingerprint identifies the WAL up to EndLSN by the checksums of its last records. They start at the
 // last commit record, whose timestamp no other history has, unless that is more than
-// maxFingerprintDistance behind. The zero value covers no record.
+// maxFingerprintDistance behind. The zero value is empty.
 type Fingerprint struct {
 	StartLSN pg.LSN `json:"start_lsn"`
 	EndLSN   pg.LSN `json:"end_lsn"`
 	Sum      uint64 `json:"sum,string"`
 }
+
+// IsEmpty reports whether the fingerprint covers no record.
+func (f *Fingerprint) IsEmpty() bool { return f.StartLSN == f.EndLSN }
 
 // AddRecords advances the fingerprint over the records that follow it. Adding the records from StartLSN
 // to EndLSN to a zero fingerprint reproduces the result.
@@ -27,7 +30,7 @@ func (f *Fingerprint) AddRecords(records []Record) {
 	}
 	for index := first; index < len(records); index++ {
 		record := &records[index]
-		if f.StartLSN == 0 || record.isCommit() || record.LSN-f.StartLSN > maxFingerprintDistance {
+		if f.IsEmpty() || record.isCommit() || record.LSN-f.StartLSN > maxFingerprintDistance {
 			*f = Fingerprint{StartLSN: record.LSN}
 		}
 		f.EndLSN = record.EndLSN

@@ -33,6 +33,9 @@ func (s *Store) RecordFingerprint(fingerprint wal.Fingerprint) {
 	}
 }
 
+// ListFingerprints returns those of the checkpoints, and one at or above the end of the log, in ascending order.
+func (s *Store) ListFingerprints() []wal.Fingerprint { return s.listFingerprints() }
+
 // listFingerprints returns the known and the additional fingerprints in ascending order.
 func (s *Store) listFingerprints(additional ...wal.Fingerprint) []wal.Fingerprint {
 	s.mutex.Lock()

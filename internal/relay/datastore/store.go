@@ -203,6 +203,10 @@ func (s *Store) Clear(primary hosts.Primary, bootstrapID int64) error {
 // Create fills a cleared store from a bootstrap, and leaves it closed.
 func (s *Store) Create(bootstrap *catalog.Bootstrap) error {
 	start := pg.Position{SystemID: bootstrap.SystemID, Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN}
+	origin := wal.Fingerprint{StartLSN: start.LSN, EndLSN: start.LSN}
+	if err := s.updateMetadata(func(metadata *Metadata) { metadata.Fingerprints = []wal.Fingerprint{origin} }); err != nil {
+		return err
+	}
 	log, err := changelog.Create(s.options.FS, s.getPath(transfer.LogDirectory), start, bootstrap.Mirror.GetState(), s.getLogOptions())
 	if err != nil {
 		return err
@@ -219,14 +223,19 @@ func (s *Store) Create(bootstrap *catalog.Bootstrap) error {
 }
 
 // Fetch replaces the log and the checkpoint with those of a peer of the same bootstrap, and leaves the
-// store closed. The request's FS, DataDirectory and SystemID are set here.
+// store closed. The request's FS, DataDirectory, SystemID and OnFingerprints are set here.
 func (s *Store) Fetch(ctx context.Context, request transfer.Request) error {
 	s.Close()
 	request.FS = s.options.FS
 	request.DataDirectory = s.options.Directory
 	request.SystemID = s.GetMetadata().SystemID
+	var fingerprints []wal.Fingerprint
+	request.OnFingerprints = func(received []wal.Fingerprint) { fingerprints = received }
 	if err := transfer.Fetch(ctx, request); err != nil {
 		return err
 	}
-	return errors.Join(s.removeFallbacks(isAnyPosition), s.updateMetadata(func(metadata *Metadata) { s.discardFingerprints(metadata, 0) }))
+	return errors.Join(s.removeFallbacks(isAnyPosition), s.updateMetadata(func(metadata *Metadata) {
+		s.discardFingerprints(metadata, 0)
+		metadata.Fingerprints = fingerprints
+	}))
 }

@@ -25,6 +25,8 @@ func NewRemovedWALError(cause error) error {
 // FindFork returns the position up to which the data is known to be part of the WAL of primary.
 // Timeline histories only bound it: a restored server keeps its history, and two standbys that are
 // promoted at one position have equal ones. isMatch compares a fingerprint with the WAL. The log must be open.
+//
+// The caller must have found the data's bootstrap on primary, which proves the empty fingerprint at its start.
 func (s *Store) FindFork(primary hosts.Primary, isMatch func(wal.Fingerprint) (bool, error)) (pg.LSN, error) {
 	log := s.GetLog()
 	maxLSN := s.GetMetadata().History.FindFork(primary.History)
@@ -33,12 +35,13 @@ func (s *Store) FindFork(primary hosts.Primary, isMatch func(wal.Fingerprint) (b
 		if fingerprint.EndLSN > maxLSN {
 			continue
 		}
-		isShared, err := isMatch(fingerprint)
+		isShared, err := true, error(nil)
+		if !fingerprint.IsEmpty() {
+			isShared, err = isMatch(fingerprint)
+		}
 		if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedFile) {
-			// The WAL of the earlier fingerprints is removed too. A new standby may lack only the segment in which this one starts.
-			segmentSize := pg.LSN(primary.Status.SegmentSize)
-			if s.IsFollowing(primary) || fingerprint.StartLSN/segmentSize < fingerprint.EndLSN/segmentSize {
-				break
+			if s.IsFollowing(primary) {
+				break // the WAL of the earlier fingerprints is removed too
 			}
 			return 0, NewRemovedWALError(err)
 		}
@@ -53,7 +56,8 @@ func (s *Store) FindFork(primary hosts.Primary, isMatch func(wal.Fingerprint) (b
 			return maxLSN, nil
 		}
 	}
-	if hasDiverged {
+	// Release 0.1.0 stored neither fingerprints nor the incarnation.
+	if hasDiverged || !s.IsFollowing(primary) && s.GetMetadata().Incarnation != (pg.Incarnation{}) {
 		return 0, nil
 	}
 	return maxLSN, nil

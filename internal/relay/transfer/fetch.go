@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/decode"
+	"pgfanout/internal/decode/wal"
 )
 
 // Request describes one Fetch.
@@ -25,6 +26,8 @@ type Request struct {
 	// RequiredLSN is the oldest position that any slot needs. If the volume cannot hold both copies,
 	// the local one is deleted first, but only if the peer's floor is at or below RequiredLSN.
 	RequiredLSN pg.LSN
+	// OnFingerprints receives those that identify the history of the peer's data. It may be nil.
+	OnFingerprints func([]wal.Fingerprint)
 }
 
 var errStalled = fmt.Errorf("the peer sent nothing for %s", stallTimeout)
@@ -63,6 +66,9 @@ func (r *Request) downloadFiles(ctx context.Context, incoming string) error {
 	}
 	if contents.End.SystemID != r.SystemID {
 		return fmt.Errorf("the peer's log has system identifier %d, expected %d", contents.End.SystemID, r.SystemID)
+	}
+	if r.OnFingerprints != nil {
+		r.OnFingerprints(contents.Fingerprints)
 	}
 	for _, name := range dataDirectories {
 		if err := r.FS.MkdirAll(filepath.Join(incoming, name)); err != nil {

@@ -4,7 +4,7 @@
 // checkpoint. It deletes no segment while it does so, and checks each block before it sends it. The
 // response, version 1, is one line of JSON (see index) and then the contents of the listed files:
 //
-//	{"version":1,"floor":...,"end":...,"files":[{"directory":...,"name":...,"size":...},...]}\n
+//	{"version":1,"floor":...,"end":...,"files":[{"directory":...,"name":...,"size":...},...],"fingerprints":[...]}\n
 //	file 0 | file 1 | ...
 //
 // The destination's data directory holds these subdirectories, and its other contents are untouched:
@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/wal"
 )
 
 // The subdirectories of a relay's data directory.
@@ -58,6 +59,8 @@ type index struct {
 	Floor   pg.LSN      `json:"floor"`
 	End     pg.Position `json:"end"`
 	Files   []indexFile `json:"files"`
+	// Fingerprints is optional, and in ascending order.
+	Fingerprints []wal.Fingerprint `json:"fingerprints"`
 }
 
 type indexFile struct {

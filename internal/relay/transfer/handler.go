@@ -13,6 +13,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
+	"pgfanout/internal/decode/wal"
 )
 
 // File is an open file of a decoder checkpoint, which consists of its first Size bytes.
@@ -31,7 +32,7 @@ const MaxSizeParameter = "max_size"
 
 // NewHandler returns the handler that serves Fetch. It exposes every row, so the caller must admit
 // only relays.
-func NewHandler(open OpenFunc, logger *slog.Logger) http.Handler {
+func NewHandler(open OpenFunc, listFingerprints func() []wal.Fingerprint, logger *slog.Logger) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		log, checkpoint, err := open(request.Context())
 		if err != nil {
@@ -51,7 +52,7 @@ func NewHandler(open OpenFunc, logger *slog.Logger) http.Handler {
 		defer snapshot.Close()
 		response.Header().Set("Content-Type", "application/octet-stream")
 		// The client detects an incomplete response from the sizes in the index.
-		if err := writeResponse(deadlineWriter{response}, snapshot, checkpoint); err != nil {
+		if err := writeResponse(deadlineWriter{response}, snapshot, checkpoint, listFingerprints()); err != nil {
 			logger.Warn("the copy to a peer failed", "peer", request.RemoteAddr, "error", err)
 			return
 		}
@@ -59,8 +60,8 @@ func NewHandler(open OpenFunc, logger *slog.Logger) http.Handler {
 	})
 }
 
-func writeResponse(writer io.Writer, snapshot *changelog.Snapshot, checkpoint []File) error {
-	contents := index{Version: formatVersion, Floor: snapshot.Floor, End: snapshot.End}
+func writeResponse(writer io.Writer, snapshot *changelog.Snapshot, checkpoint []File, fingerprints []wal.Fingerprint) error {
+	contents := index{Version: formatVersion, Floor: snapshot.Floor, End: snapshot.End, Fingerprints: fingerprints}
 	for _, file := range checkpoint {
 		contents.Files = append(contents.Files, indexFile{Directory: DecoderDirectory, Name: file.Name, Size: file.Size})
 	}

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/base/vfs/vfstest"
 	"pgfanout/internal/changelog"
+	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
@@ -60,12 +62,14 @@ func createOldRelay(t testing.TB) *vfstest.Memory {
 	return filesystem.CloneAfterCrash(nil)
 }
 
+var testFingerprints = []wal.Fingerprint{{StartLSN: 1, EndLSN: 2, Sum: 3}}
+
 // startSource serves a relay and returns a Request for it, without FS.
 func startSource(t testing.TB, filesystem vfs.FS, log *changelog.Log) Request {
 	server := httptest.NewServer(NewHandler(func(context.Context) (*changelog.Log, []File, error) {
 		file, err := filesystem.Open(testCheckpoint)
 		return log, []File{{Name: "checkpoint", Size: int64(len(log.GetEnd().LSN.String())), Reader: file}}, err
-	}, slog.New(slog.DiscardHandler)))
+	}, func() []wal.Fingerprint { return testFingerprints }, slog.New(slog.DiscardHandler)))
 	t.Cleanup(server.Close)
 	return Request{DataDirectory: testDataDirectory, SystemID: testSystemID, OpenBody: func(ctx context.Context) (io.ReadCloser, error) {
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
@@ -204,6 +208,17 @@ func TestSourceRetainsSegmentsWhileItIsCopied(t *testing.T) {
 
 // FuzzFetch checks that no response writes outside the data directory, and that a refused one
 // leaves the old data.
+func TestFetchReceivesFingerprints(t *testing.T) {
+	request := startNewSource(t)
+	request.FS = vfstest.NewMemory()
+	var actual []wal.Fingerprint
+	request.OnFingerprints = func(received []wal.Fingerprint) { actual = received }
+	requireNoError(t, Fetch(t.Context(), request))
+	if !slices.Equal(actual, testFingerprints) {
+		t.Fatalf("expected %v, actual %v", testFingerprints, actual)
+	}
+}
+
 func FuzzFetch(f *testing.F) {
 	body, err := startNewSource(f).OpenBody(f.Context())
 	requireNoError(f, err)
