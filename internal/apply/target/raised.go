@@ -106,6 +106,9 @@ func formatInvalidCast(cause string) string {
 	return "(CASE WHEN pg_catalog.random() >= 0::pg_catalog.float8 THEN " + pg.QuoteLiteral(causePrefix+cause) + " END)::pg_catalog.bool"
 }
 
+// sqlParserFilePattern matches the server's source files whose syntax errors quote only SQL.
+var sqlParserFilePattern = regexp.MustCompile(`^(scan\.l|gram\.y|parse_\w+\.c|tablecmds\.c)$`)
+
 // TranslateError is an error hook for the connection of a Writer. It also removes the column values
 // that the server quotes when it rejects a row.
 func TranslateError(serverError *pgconn.PgError) {
@@ -120,7 +123,8 @@ func TranslateError(serverError *pgconn.PgError) {
 	case serverError.Routine == "exec_stmt_raise": // the text is that of a function's author
 	case serverError.Code == codeUntranslatableCharacter: // quotes only the names of encodings
 	case serverError.Code == codeUniqueViolation && strings.HasPrefix(serverError.Routine, "comparetup_"): // an index build; only this key identifies the rows
-	case strings.HasPrefix(serverError.Code, "22"): // data exception
+	case strings.HasPrefix(serverError.Code, "22"), // data exception
+		serverError.Code == sqlconn.CodeSyntaxError && !sqlParserFilePattern.MatchString(serverError.File): // of a value, such as a tsquery
 		serverError.Detail = ""
 		serverError.Message = removeQuotedText(serverError.Message)
 	case strings.HasPrefix(serverError.Code, "23"), strings.HasPrefix(serverError.Code, "44"): // constraint, check option
