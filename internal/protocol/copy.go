@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -238,15 +239,26 @@ func (c *Client) ReadRange(ctx context.Context, request RangeRequest, consume fu
 		return result, err
 	}
 	defer stream.Close()
-	if err = stream.receiveRows(consume); err == nil {
+	if err = stream.receiveRows(ctx, consume); err == nil {
 		err = stream.receiveDocument(&result)
 	}
 	return result, err
 }
 
-func (s *Stream) receiveRows(consume func(rows []entry.Message) error) error {
+// receiveRows holds a reservation from the start of a large row until consume has returned. The relay has spooled that row.
+func (s *Stream) receiveRows(ctx context.Context, consume func(rows []entry.Message) error) error {
+	var reservation largerow.Reservation
+	defer reservation.Release()
+	s.frames.admitLargePayload = func(size int) error {
+		err := reservation.Acquire(ctx, size)
+		largerow.PrepareAllocation(2 * size) // the payload, and the output of consume
+		return err
+	}
+	defer func() { s.frames.admitLargePayload = nil }()
 	var rows []entry.Message
 	for {
+		clear(rows)
+		reservation.Release()
 		buffer, err := s.Receive()
 		if err != nil {
 			return err

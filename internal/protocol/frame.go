@@ -85,6 +85,8 @@ type frameReader struct {
 	source     io.Reader
 	header     [frameHeaderSize]byte
 	compressed []byte
+	// admitLargePayload, unless nil, precedes the allocation of a large payload.
+	admitLargePayload func(size int) error
 }
 
 // readPayload returns the next payload that is not a keepalive, in a new buffer.
@@ -116,7 +118,9 @@ func (r *frameReader) readPayload() (frameKind, []byte, error) {
 		case !isContinued:
 			return kind, payload, nil
 		}
-		payload = reserveLastMessage(payload)
+		if payload, err = r.reserveLastMessage(payload); err != nil {
+			return 0, nil, err
+		}
 	}
 }
 

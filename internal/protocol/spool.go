@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/vfs"
 )
 
 var spoolWriters = sync.Pool{New: func() any { return new(frameWriter) }}
@@ -78,12 +79,9 @@ func (f *spoolFile) sendFrames() error {
 // StartSpooling makes the sender write to an unnamed file in directory until FinishSpooling, so that
 // SendMessages does not wait for the client.
 func (s *Sender) StartSpooling(directory string) error {
-	file, err := os.CreateTemp(directory, "spool-")
+	file, err := vfs.CreateUnnamedFile(directory, "spool-")
 	if err != nil {
 		return err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return errors.Join(err, file.Close())
 	}
 	s.spoolFile = &spoolFile{sender: s, file: file}
 	s.spool = spoolWriters.Get().(*frameWriter)

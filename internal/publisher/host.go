@@ -93,11 +93,15 @@ func (h *Host) reloadConfig() *pgx.ConnConfig {
 
 // Connect opens an SQL connection whose settings override the defaults of this package.
 func (h *Host) Connect(ctx context.Context, overrides sqlconn.Settings) (*pgx.Conn, error) {
+	return pgx.ConnectConfig(ctx, h.buildConfig(overrides))
+}
+
+func (h *Host) buildConfig(overrides sqlconn.Settings) *pgx.ConnConfig {
 	connConfig := h.reloadConfig()
 	settings := maps.Clone(sessionSettings)
 	maps.Copy(settings, overrides)
 	sqlconn.Configure(&connConfig.Config, settings)
-	return pgx.ConnectConfig(ctx, connConfig)
+	return connConfig
 }
 
 // connectForReplication opens a physical replication connection.

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -26,12 +28,25 @@ var ErrRewritten = errors.New("it was truncated, rewritten, renamed or altered a
 // copyApplicationName lets all relays count the connections of each other's copies.
 const copyApplicationName = "pgfanout copy"
 
+// copyBufferSize is the size of the input buffer of a connection from ConnectForCopy.
+const copyBufferSize = 32 << 10
+
 // ConnectForCopy opens a connection that transfers names and values in the server's encoding. Its
 // lock_timeout is short because it may hold one lock while it waits for the next.
 func (h *Host) ConnectForCopy(ctx context.Context, database schema.Database) (*pgx.Conn, error) {
-	return h.Connect(ctx, sqlconn.Settings{
+	connConfig := h.buildConfig(sqlconn.Settings{
 		"application_name": copyApplicationName, "client_encoding": database.Encoding, "lock_timeout": "500ms", "max_parallel_workers_per_gather": "0",
 	})
+	var diverter *largeRowDiverter
+	connConfig.BuildFrontend = func(input io.Reader, output io.Writer) *pgproto3.Frontend {
+		diverter = &largeRowDiverter{source: bufio.NewReaderSize(input, copyBufferSize)}
+		return pgproto3.NewFrontend(diverter, output)
+	}
+	conn, err := pgx.ConnectConfig(ctx, connConfig)
+	if err == nil {
+		conn.PgConn().CustomData()[largeRowDiverterKey] = diverter
+	}
+	return conn, err
 }
 
 // ConnectionUsage counts connections of the publisher.
@@ -231,8 +246,12 @@ func CopyScan(ctx context.Context, conn *pgx.Conn, snapshotName string, scan Sca
 }
 
 // CopyRows writes the result of a query in the binary COPY format. Each call of Write receives one
-// row or the trailer; the first also has the header.
+// row or the trailer; the first also has the header. On a connection from ConnectForCopy, writer may be a LargeRowWriter.
 func CopyRows(ctx context.Context, conn *pgx.Conn, query string, writer io.Writer) error {
+	if diverter, isSet := conn.PgConn().CustomData()[largeRowDiverterKey].(*largeRowDiverter); isSet {
+		diverter.writer, _ = writer.(LargeRowWriter)
+		defer func() { diverter.writer = nil }()
+	}
 	_, err := conn.PgConn().CopyTo(ctx, writer, "COPY ("+query+") TO STDOUT (FORMAT binary)")
 	return err
 }

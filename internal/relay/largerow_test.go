@@ -43,6 +43,14 @@ func TestLargeRowsPassPausedSubscriber(t *testing.T) {
 	top.RequireConverged(t)
 }
 
+func TestCopyDeliversLargeRowsBetweenSmallOnes(t *testing.T) {
+	t.Parallel()
+	options := newDocumentOptions(topology.Subscription{})
+	insert := formatDocumentInsert(5 << 20)
+	options.PublisherSQL += "; " + insert + "; INSERT INTO document (body) VALUES ('a'), (NULL); " + insert
+	topology.StartForTest(t, options).RequireConverged(t)
+}
+
 func reportPeakMemory(b *testing.B, top *topology.Topology) {
 	ctx, cancel := context.WithTimeout(b.Context(), 15*time.Minute)
 	defer cancel()

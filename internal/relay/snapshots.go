@@ -80,7 +80,8 @@ func (s *server) handleRange(writer http.ResponseWriter, request *http.Request, 
 		if err := output.SendInfo(protocol.StreamInfo{}); err != nil {
 			return err
 		}
-		result, err := held.SendRange(ctx, &rangeRequest, output.SendMessages)
+		spooler := &largeRowSpooler{output: output, directory: s.settings.DataDirectory}
+		result, err := held.SendRange(ctx, &rangeRequest, output.SendMessages, spooler.beginRow)
 		if err != nil {
 			return err
 		}

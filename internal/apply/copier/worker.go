@@ -54,6 +54,7 @@ func (w *worker) sendRows(table *target.Table, rows []entry.Message) error {
 	}
 	w.operations = w.operations[:0]
 	defer func() { clear(w.operations) }()
+	defer w.ReleaseRows()
 	for _, message := range rows {
 		row, err := entry.ParseRow(message)
 		if err != nil {

@@ -10,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"pgfanout/internal/base/vfs"
 )
 
 // keyOverhead is the memory that a key occupies in a keySet besides its bytes.
@@ -58,10 +60,7 @@ func (s *keySet) addKey(key []byte) error {
 
 func (s *keySet) spillKeys() (err error) {
 	if s.file == nil {
-		if s.file, err = os.CreateTemp(s.directory, "keys-"); err != nil {
-			return err
-		}
-		if err = os.Remove(s.file.Name()); err != nil {
+		if s.file, err = vfs.CreateUnnamedFile(s.directory, "keys-"); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"pgfanout/internal/changelog"
 )
 
-// LargeRowHook is called before a large row is read from the log. end is called once the stream has
+// LargeRowHook is called before a large row is read from the log or from a file. end is called once the stream has
 // processed the row and no longer refers to it.
 type LargeRowHook func(ctx context.Context, size int) (end func() error, err error)
 

@@ -13,14 +13,17 @@ import (
 
 // rangeReader reads rows of one table on a connection of its own.
 type rangeReader struct {
-	snapshot *Snapshot
-	table    *copiedTable
-	conn     *pgx.Conn
-	output   outputBuffer
+	snapshot      *Snapshot
+	table         *copiedTable
+	conn          *pgx.Conn
+	output        outputBuffer
+	beginLargeRow LargeRowHook
 }
 
 // SendRange performs step 2 or 3 for one request.
-func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest, send func(messages []byte) error) (result protocol.RangeResult, err error) {
+func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest, send func(messages []byte) error,
+	beginLargeRow LargeRowHook,
+) (result protocol.RangeResult, err error) {
 	table := s.tables[request.Table.ToSchema()]
 	if table == nil {
 		return result, protocol.NewError(protocol.CodeBlocked, "invalid range request: the table is not in the snapshot's plan")
@@ -31,7 +34,7 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 	}
 	defer s.connections.returnConnection(conn)
 
-	reader := &rangeReader{snapshot: s, table: table, conn: conn, output: outputBuffer{next: send}}
+	reader := &rangeReader{snapshot: s, table: table, conn: conn, output: outputBuffer{next: send}, beginLargeRow: beginLargeRow}
 	if len(request.KeyColumns) > 0 {
 		err = reader.sendChangedRows(ctx, request.KeyColumns)
 	} else {
@@ -61,6 +64,9 @@ func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange
 // readRows passes an Insert message to next for each row of the scan that satisfies condition. It holds
 // locks only until it returns.
 func (r *rangeReader) readRows(ctx context.Context, scan tableScan, condition string, next messageHandler) error {
-	writer := newRowWriter(r.table.target.Table, r.snapshot.state.Database.MajorVersion, next)
+	writer := spoolingRowWriter{
+		rowWriter: newRowWriter(r.table.target.Table, r.snapshot.state.Database.MajorVersion, next), directory: r.snapshot.connections.resources.temporaryDirectory,
+		beginLargeRow: func(size int) (func() error, error) { return r.beginLargeRow(ctx, size) },
+	}
 	return publisher.CopyScan(ctx, r.conn, r.snapshot.name, scan.Scan, scan.query+" AND "+condition, writer)
 }

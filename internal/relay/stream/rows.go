@@ -3,10 +3,16 @@ package stream
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
 
 	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -91,4 +97,43 @@ func (w *rowWriter) convertRow(data []byte) (rest []byte, err error) {
 
 func (w *rowWriter) newMalformedError() error {
 	return fmt.Errorf("parse the COPY output of table %s: %w", w.table.Name, codec.ErrMalformed)
+}
+
+// spoolingRowWriter is a rowWriter that converts each large row within the relay's memory budget.
+type spoolingRowWriter struct {
+	*rowWriter
+	beginLargeRow func(size int) (end func() error, err error)
+	directory     string
+}
+
+// WriteLargeRow implements publisher.LargeRowWriter. The row arrives in a file, so that a slow publisher holds no budget.
+func (w spoolingRowWriter) WriteLargeRow(row io.Reader, size int) error {
+	file, err := vfs.CreateUnnamedFile(w.directory, "row-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // its contents are no longer needed
+	checksum := crc32.NewIEEE()
+	if _, err = io.CopyN(io.MultiWriter(file, checksum), row, int64(size)); err != nil {
+		return err
+	}
+	end, err := w.beginLargeRow(size)
+	if err != nil {
+		return err
+	}
+	return errors.Join(w.convertFile(file, size, checksum.Sum32()), end())
+}
+
+func (w spoolingRowWriter) convertFile(file *os.File, size int, checksum uint32) error {
+	data := largerow.GrowBuffer(nil, size)[:size]
+	if _, err := file.ReadAt(data, 0); err != nil {
+		return err
+	}
+	if actual := crc32.ChecksumIEEE(data); actual != checksum {
+		return fmt.Errorf("file %s is corrupt: expected checksum %08x, actual %08x", file.Name(), checksum, actual)
+	}
+	w.message = largerow.GrowBuffer(nil, size)
+	defer func() { w.message = nil }()
+	_, err := w.Write(data)
+	return err
 }
