@@ -1,11 +1,36 @@
-# Open: three workloads exceed the memory bounds
+# Three workloads exceeded the memory bounds
 
-Found by an independent test, by a model: `guards/subtransactions_exceed_relay_memory`, `guards/unpublished_tables_exceed_relay_memory`,
-`known/copy_of_large_rows_exceeds_memory_bound`.
+Found by an independent test, by a model.
 
-**Symptom.** A relay exceeds its bound with 36 million open subtransactions, with 20,000 tables of 100 columns, or in a copy of 8 tables with rows of
-100 MiB. In the last case, so does the applier.
+## Subtransactions
 
-**Cause.** The XIDs of subtransactions, the catalog mirror and the rows of concurrent ranges are outside the budgets.
+**Symptom.** `guards/subtransactions_exceed_relay_memory`: a relay exceeded 512 MiB with 36 million open subtransactions.
 
-**Not fixed; nothing was tried.**
+**Cause.** The table that maps their XIDs to transactions, and its copy in each checkpoint, were outside the budget. WAL does not show that one was released.
+
+**Fix.** Above 32,768 pages (17 MiB), the XIDs move to a buffer of their transaction, which spills like its rows. A record of an evicted one reads it back.
+
+**Rejected.** A denser table would only have changed the factor.
+
+**Test.** `TestSubtransactionsHaveBoundedMemory`, and `TestRandomTransactions`, which also decodes with an eviction at each subtransaction. The script's peak was 329 MiB.
+
+**Cost.** The decoder's checkpoint is version 5. A COMMIT or PREPARE record still needs 4 bytes for each of its subtransactions twice, like a large row.
+
+## Large rows in a copy
+
+**Symptom.** `known/copy_of_large_rows_exceeds_memory_bound`: both processes exceeded their bounds in a copy of 8 tables with rows of 100 MiB.
+
+**Cause.** Each range held its row outside the budget for large rows, and each of the applier's writers kept a reference to its last one.
+
+**Fix.** The relay diverts a large row from the driver into a file, converts it under a reservation, and spools the result, so neither a slow publisher nor a slow
+subscriber holds the budget. The applier reserves before it allocates a large payload.
+
+**Rejected.** Reserving in the driver's callback comes after its allocation, and the driver keeps that buffer until the next row.
+
+**Test.** The script, whose peaks were 250 MiB for the relay and 259 MiB for the applier. `TestCopyDeliversLargeRowsBetweenSmallOnes` checks the contents.
+
+**Cost.** Rows from 4 MiB on are written to the relay's disk twice, and those from 32 MiB on pass one at a time.
+
+## Unpublished tables (open)
+
+`guards/unpublished_tables_exceed_relay_memory`: the catalog mirror is outside the budgets.

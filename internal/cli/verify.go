@@ -30,7 +30,7 @@ func (a *application) newVerifyCommand() *cobra.Command {
 		Long: `Compare each table of the named subscriptions, or of all, with its slice on the publisher.
 
 The load may continue: a row that is merely in flight is not reported. Both servers read and sort
-every row. A stopped subscriber is compared at its own position. The exit code is 7 if a row differs,
+every row. A stopped subscriber is compared at its own position. The exit code is 7 if a row differs or is unlogged,
 and 1 if one changes too often to compare.
 
 With --schema, print the SQL for the types, defaults, sequences, constraints, indexes, parents and grants
@@ -55,6 +55,9 @@ that the subscriber lacks. The exit code is 7 if there is any.`,
 			}
 			if total.DifferenceCount > 0 {
 				return &exitError{code: exitFindings, cause: fmt.Errorf("rows that differ: %d; `pgfanout repair NAME` corrects them", total.DifferenceCount)}
+			}
+			if total.OmittedCount > 0 {
+				return &exitError{code: exitFindings, cause: fmt.Errorf("rows in unlogged or foreign partitions, whose changes are not in WAL: %d", total.OmittedCount)}
 			}
 			if total.UndecidedCount > 0 {
 				return fmt.Errorf("undecided rows, which changed too often to compare or may lack an unpublished UPDATE: %d; the others are equal", total.UndecidedCount)
@@ -90,6 +93,7 @@ func verifySubscription(ctx context.Context, output console, options verifyOptio
 	options.WaitForLSN = func(ctx context.Context, lsn pg.LSN) error { return waitForLSN(ctx, collector, lsn, options.timeout) }
 	report := func(result *verify.Result) error {
 		total.DifferenceCount += result.DifferenceCount
+		total.OmittedCount += result.OmittedCount
 		total.UndecidedCount += result.UndecidedCount
 		if options.isJSON {
 			return json.NewEncoder(output.stdout).Encode(result)

@@ -81,6 +81,12 @@ func (t *Table) BuildColumnValue(ctx context.Context, conn *pgx.Conn, column sch
 // BuildSource returns the part of BuildQuery after FROM: the table and a WHERE clause, to which
 // the caller may append AND and a condition.
 func (t *Table) BuildSource(ctx context.Context, conn *pgx.Conn) (string, error) {
+	// Unlogged and foreign partitions are not sources, because their changes are not in WAL.
+	return t.BuildLeafSource(ctx, conn, t.GetSourceOIDs())
+}
+
+// BuildLeafSource is BuildSource for the given leaves of a partitioned target.
+func (t *Table) BuildLeafSource(ctx context.Context, conn *pgx.Conn, leaves []pg.OID) (string, error) {
 	if err := t.Check(); err != nil {
 		return "", err
 	}
@@ -91,10 +97,9 @@ func (t *Table) BuildSource(ctx context.Context, conn *pgx.Conn) (string, error)
 	if !t.IsPartitioned {
 		return fmt.Sprintf("ONLY %s WHERE (%s)", t.Table.Name.Quote(), condition), nil
 	}
-	// Unlogged and foreign partitions are not sources, because their changes are not in WAL.
-	oids := make([]string, len(t.Sources))
-	for index, source := range t.Sources {
-		oids[index] = fmt.Sprint(source.Table.OID)
+	oids := make([]string, len(leaves))
+	for index, oid := range leaves {
+		oids[index] = fmt.Sprint(oid)
 	}
 	return fmt.Sprintf("%s WHERE tableoid = ANY ('{%s}'::pg_catalog.oid[]) AND (%s)",
 		t.Table.Name.Quote(), strings.Join(oids, ","), condition), nil

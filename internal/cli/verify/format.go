@@ -12,6 +12,8 @@ func (r *Result) Format() string {
 	switch {
 	case r.IsSkipped:
 		text.WriteString("skipped")
+	case r.DifferenceCount == 0 && r.OmittedCount > 0:
+		fmt.Fprintf(&text, "incomplete, %d rows", r.RowCount)
 	case r.DifferenceCount == 0:
 		fmt.Fprintf(&text, "equal, %d rows", r.RowCount)
 	default:
@@ -22,6 +24,9 @@ func (r *Result) Format() string {
 	}
 	if r.UndecidedCount > 0 {
 		fmt.Fprintf(&text, ", except %d that are undecided", r.UndecidedCount)
+	}
+	if r.OmittedCount > 0 {
+		fmt.Fprintf(&text, ", and %d that are not replicated", r.OmittedCount)
 	}
 	if r.KeptCount > 0 {
 		fmt.Fprintf(&text, ", and %d that only the subscriber keeps", r.KeptCount)

@@ -123,16 +123,8 @@ func (c *comparison) readPublisherTable(ctx context.Context, target *publication
 	if c.publisherSide.columns, err = published.ReadPublishedColumns(ctx, c.publisher.Conn, c.table.OID, c.table); err != nil {
 		return nil, fmt.Errorf("publisher: %w", err)
 	}
-	if target.IsPartitioned {
-		const query = `WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
-			SELECT coalesce(string_agg(oid::regclass::text, ', '), '') FROM tree JOIN pg_class ON oid = member WHERE relkind = 'f' OR relkind = 'r' AND relpersistence = 'u'`
-		var names string
-		if err = c.publisher.Conn.QueryRow(ctx, query, c.table.OID).Scan(&names); err != nil {
-			return nil, err
-		}
-		if names != "" {
-			c.result.Note = "without the unlogged or foreign partitions, which are not replicated: " + c.publisher.DecodeText(names)
-		}
+	if err = c.countOmittedRows(ctx, target); err != nil {
+		return nil, err
 	}
 	return c.publisher.ReadKeys(ctx, c.table)
 }

@@ -76,6 +76,8 @@ type Result struct {
 	Differences     []Difference `json:"differences"` // the first Options.MaxDifferences
 	// UndecidedCount counts the hot rows that no stage decided.
 	UndecidedCount int64 `json:"undecided_count"`
+	// OmittedCount counts the rows of the slice that are in unlogged or foreign partitions, and so never arrive.
+	OmittedCount int64 `json:"omitted_count"`
 	// KeptCount counts the rows that only the subscriber has by design, such as those of removed partitions.
 	KeptCount int64  `json:"kept_count"`
 	IsSkipped bool   `json:"skipped"`

@@ -1,0 +1,27 @@
+package verify
+
+import (
+	"context"
+	"encoding/binary"
+
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/publication"
+)
+
+// countOmittedRows sets Result.OmittedCount. Those rows are not compared, because no change would follow a repaired one.
+func (c *comparison) countOmittedRows(ctx context.Context, target *publication.Table) error {
+	omitted, err := published.FindOmittedPartitions(ctx, c.publisher.Conn, target)
+	if len(omitted.OIDs) == 0 {
+		return err
+	}
+	source, err := target.BuildLeafSource(ctx, c.publisher.Conn, omitted.OIDs)
+	if err != nil {
+		return err
+	}
+	return c.publisherSide.runQuery(ctx, "SELECT count(*) FROM "+source, func(values [][]byte) error {
+		if c.result.OmittedCount = int64(binary.BigEndian.Uint64(values[0])); c.result.OmittedCount > 0 {
+			c.result.Note = "they are in unlogged or foreign partitions; on the publisher, run: " + c.publisher.DecodeText(omitted.RemedySQL)
+		}
+		return nil
+	})
+}
