@@ -64,6 +64,7 @@ type Decoder struct {
 	reader         *wal.Reader        // belongs to Parse, and may be ahead of cursor
 	cursor         wal.Cursor         // after the last decoded record
 	transactionEnd wal.TransactionEnd // reused for each record
+	unconfirmed    unconfirmedPrepares
 	mirror         *catalog.Mirror
 	directory      *directory
 	output         output

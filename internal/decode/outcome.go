@@ -1,7 +1,6 @@
 package decode
 
 import (
-	"cmp"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -69,6 +68,9 @@ func (d *Decoder) commitTransaction(t *transaction, header *entry.Header) (err e
 }
 
 func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err error) {
+	if err := d.releaseGID(header, d.transactionEnd.GID); err != nil {
+		return err
+	}
 	t.prepareLSN = header.LSN
 	t.gid = append(t.gid[:0], d.transactionEnd.GID...)
 	t.isIncomplete = d.gap != noGap
@@ -120,37 +122,6 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 	return d.output.endEntry()
 }
 
-// decodeRunningTransactions rolls back the prepared transactions that have ended without a verdict record. Crash recovery
-// of PostgreSQL 17 and 18 loses one whose state file an unfinished checkpoint has written. Each entry gets one byte of the
-// record as its position, and those that do not fit are left to the next record. A later start of the publisher
-// can restore the transaction, whose commit is then a Gap entry.
-func (d *Decoder) decodeRunningTransactions(record *wal.Record) error {
-	snapshot, err := wal.ParseRunningTransactions(record)
-	if err != nil {
-		return err
-	}
-	d.entries.omitter.removeVisibleXIDs(snapshot)
-	ended := slices.DeleteFunc(slices.Clone(d.transactions.list), func(t *transaction) bool { return !t.hasPrepareEntry() || !snapshot.HasEnded(t.xid) })
-	slices.SortFunc(ended, func(a, b *transaction) int { return cmp.Compare(a.prepareLSN, b.prepareLSN) })
-	for index, t := range ended[:min(len(ended), int(record.EndLSN-record.LSN))] {
-		header := d.newHeader(entry.RollbackPrepared, record)
-		header.LSN += pg.LSN(index)
-		header.EndLSN, header.XID, header.PrepareLSN = header.LSN+1, t.xid, t.prepareLSN
-		if err = cmp.Or(d.output.beginEntry(&header, t.gid, nil), d.output.endEntry()); err != nil {
-			return err
-		}
-		d.entries.releaseUnpublishedRows(t, false)
-		t.isIncomplete, t.unpublished = true, unpublishedRows{}
-	}
-	for _, t := range slices.Clone(d.transactions.list) {
-		const maxXIDAge = 1 << 30 // long before the XID is reused
-		if t.isIncomplete && snapshot.HasEnded(t.xid) && snapshot.Xmax-t.xid > maxXIDAge {
-			d.discardTransaction(t)
-		}
-	}
-	return nil
-}
-
 // abortTransaction discards the transaction or subtransaction that is in d.transactionEnd.
 func (d *Decoder) abortTransaction() error {
 	end := &d.transactionEnd
@@ -177,6 +148,7 @@ func (d *Decoder) abortTransaction() error {
 // discardOpenTransactions handles a restart of the publisher, which ends every transaction that is
 // not prepared and writes no ABORT record after a crash.
 func (d *Decoder) discardOpenTransactions() {
+	d.unconfirmed = unconfirmedPrepares{}
 	d.transactions.visitSubtransactions(func(xid pg.XID, _ *transaction) { d.transactions.removeXID(xid) })
 	for _, t := range slices.Clone(d.transactions.list) {
 		if t.prepareLSN == 0 {

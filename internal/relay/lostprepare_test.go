@@ -1,0 +1,35 @@
+package relay_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pgfanout/testbed/topology"
+)
+
+func TestGIDOfLostPrepareIsReusedAtOnce(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions("two_phase", "one_phase")
+	options.Subscriptions[1].Keys = topology.Keys{"two_phase": false}
+	top := topology.StartForTest(t, options)
+	server := top.Publisher.Server
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1); PREPARE TRANSACTION 'payment'")
+	top.RequireConverged(t)
+	top.Subscribers[0].RequirePreparedGIDs(t, "payment")
+	requireNoError(t, server.Stop(t.Context()))
+	stateFiles, err := filepath.Glob(filepath.Join(server.DataDirectory, "pg_twophase", "*"))
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(os.Remove(stateFiles[0]), server.Start(t.Context())))
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (2); PREPARE TRANSACTION 'payment'")
+	top.RequireConverged(t)
+
+	// The new streams read the second Prepare entry by its LSN.
+	top.Relays[0].Kill()
+	requireNoError(t, top.Relays[0].Start())
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
+	top.RequireConverged(t)
+	top.Subscribers[0].RequirePreparedGIDs(t)
+	requireFirstGeneration(t, top, top.Subscribers...)
+}
