@@ -76,6 +76,10 @@ func computeHeaderChecksum(block []byte, offset int64) uint32 {
 	return codec.UpdateChecksum(checksum, block[4:blockHeaderSize])
 }
 
+func hasValidChecksum(block []byte, offset int64) bool {
+	return binary.LittleEndian.Uint32(block) == computeHeaderChecksum(block, offset)
+}
+
 // parseBlockHeader decodes the first blockHeaderSize bytes of the block at offset.
 func parseBlockHeader(block []byte, offset int64) (blockHeader, error) {
 	return blockHeader{

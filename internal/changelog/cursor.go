@@ -131,12 +131,13 @@ func (c *cursor) skipToLSN(after pg.LSN, endOffset int64) (tracker definitionTra
 	return newDefinitionTracker(last.definitions), blockCount, err
 }
 
-// skipFromPoint is skipToLSN for a cursor at last. It returns the point after the last block with definitions.
+// skipFromPoint is skipToLSN for a cursor at last. It returns the point after the last block with definitions or after damage.
 func (c *cursor) skipFromPoint(last seekPoint, after pg.LSN, endOffset int64) (_ seekPoint, blockCount int, err error) {
 	tracker := newDefinitionTracker(last.definitions)
 	for ; c.offset < endOffset; blockCount++ {
-		if err := c.readHeader(); err != nil {
-			return last, 0, err
+		headerErr := c.readHeader()
+		if headerErr != nil && (!errors.Is(headerErr, ErrCorrupt) || !c.skipDamage(last.definitionCount, after, endOffset)) {
+			return last, 0, headerErr
 		}
 		if last.state == nil && (c.header.flags&flagSegmentStart == 0 || c.header.lastLSN != c.segment.lsn) {
 			return last, 0, c.newCorruptionError(errors.New("the first block does not match the file name"))
@@ -154,8 +155,8 @@ func (c *cursor) skipFromPoint(last seekPoint, after pg.LSN, endOffset int64) (_
 			}
 		}
 		c.skipBlock()
-		if c.header.flags&flagDefinitions != 0 {
-			last = seekPoint{offset: c.offset, lsn: c.header.lastLSN, definitions: tracker.definitions}
+		if c.header.flags&flagDefinitions != 0 || headerErr != nil {
+			last = seekPoint{offset: c.offset, lsn: c.header.lastLSN, definitions: tracker.definitions, definitionCount: c.header.flags.getNextDefinitionCount()}
 		}
 	}
 	return last, blockCount, nil

@@ -31,6 +31,9 @@
 // contains none. The first block of a segment is not part of any entry: it holds a complete Schema
 // message and the Table messages in force.
 //
+// The upper five bits of flags count the earlier blocks of the segment that have definitions, or are 0
+// if that number is unknown or higher. A seek can therefore pass damaged blocks that had none.
+//
 //	manifest, one copy at byte 0 and one at byte 4096:
 //	+----------+-------------+--------------+------------+------+
 //	| PGFANLOG | version u32 | checksum u32 | length u32 | body |
@@ -42,7 +45,7 @@
 //
 // The manifest is the commit point. The synced offset is always the end of an entry, and Open
 // discards everything above it: a torn block, an incomplete entry, and whatever was not synced,
-// all of which the decoder repeats. Any defect below the synced offset is a CorruptionError.
+// all of which the decoder repeats. Any other defect is a CorruptionError for whatever needs that block.
 //
 // A RowBlock message refers to a block of the file ENDLSN-NUMBER.rows (package rowfile), which the
 // decoder wrote before the transaction ended. That file is synced before the manifest that covers its

@@ -139,7 +139,7 @@ func (l *Log) scanLastSegment() (*segmentWriter, error) {
 	}
 	return &segmentWriter{
 		log: l, segment: last, offset: blocks.offset, entriesOffset: entriesOffset, blockCount: blockCount,
-		lastLSN: blocks.header.lastLSN, definitions: tracker.definitions,
+		lastLSN: blocks.header.lastLSN, definitions: tracker.definitions, definitionCount: blocks.header.flags.getNextDefinitionCount(),
 	}, nil
 }
 

@@ -11,6 +11,7 @@ type seekPoint struct {
 	offset int64
 	lsn    pg.LSN
 	definitions
+	definitionCount definitionCount
 }
 
 // seekCache holds the results of the last seeks. A seek that continues from one need not parse the segment's

@@ -20,9 +20,10 @@ type segmentWriter struct {
 	// large schema does not make each block a segment.
 	entriesOffset int64
 	blockCount    int
-	// lastLSN and definitions describe the log at offset.
-	lastLSN     pg.LSN
-	definitions definitions
+	// The remaining fields describe the log at offset.
+	definitionCount definitionCount
+	lastLSN         pg.LSN
+	definitions     definitions
 }
 
 func encodeParts(messages []byte, parts []blockPart, encoded chan<- struct{}) {
@@ -77,6 +78,7 @@ func (w *segmentWriter) writeBlock(block *tailBlock) error {
 				return err
 			}
 		}
+		w.definitionCount = setDefinitionCount(part.encoding, w.definitionCount)
 		setBlockOffset(part.encoding, w.offset)
 		if err := w.writeEncoding(part.encoding); err != nil {
 			return err
@@ -125,6 +127,7 @@ func (w *segmentWriter) startSegment() error {
 	w.file = file
 	w.segment = next
 	w.blockCount = 0
+	w.definitionCount = flagSegmentStart.getNextDefinitionCount()
 	if err = errors.Join(err, w.writeEncoding(w.definitions.encodeSegmentStart(next))); err != nil {
 		return err
 	}
