@@ -20,7 +20,12 @@ PREPARE. A new metric and alert have the age of the publisher's oldest prepared 
 `slices/drop_ignores_verdict_of_released_prepare`) showed that this loses rows silently if the
 table is dropped, detached or emptied before the snapshot, so that part was undone. With `two_phase = false`, the explicit losses of
 `known/filtered_prepare_loses_one_phase_slot`, `known/upgraded_unpublished_prepare_loses_slot` and
-`failover/foreign_prepare_halves_slot_limit` therefore remain. They need unresolved PREPAREs to be stored apart from the log.
+`failover/foreign_prepare_halves_slot_limit` therefore remained.
+
+They were fixed without giving up any log: for such a slot, `max_slot_lag` now counts from `confirmed_lsn`
+(`TestOldPrepareIsNoLagOfOnePhaseSlot`). That costs little disk, because a relay already keeps the log from the oldest open or prepared transaction, up to
+`max_log_size`. At that limit the explicit loss remains (`filtered_prepare_exceeds_log_size_of_one_phase_slot`). Its fix needs unresolved PREPAREs to be stored
+apart from the log, with their row files, also in a refill and across a truncation; that was not built.
 
 The same test found two more, which were fixed in the stream. `slices/released_prepare_loses_insert_only_rows` also fails on 0.3.0: the copy of
 a table that the transaction created counted as safe. In `slices/released_pending_copy_restarts_without_end`, a copy needed the released log

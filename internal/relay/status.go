@@ -106,7 +106,7 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 		status.LagBytes = int64(max(local.PublisherLSN, start) - start)
 	}
 	if current.IsRetainingLog() {
-		status.RemainingLagBytes = max(0, local.MaxSlotLag-int64(max(local.PublisherLSN, current.RestartLSN)-current.RestartLSN))
+		status.RemainingLagBytes = max(0, local.MaxSlotLag-int64(max(local.PublisherLSN, current.GetLagStartLSN())-current.GetLagStartLSN()))
 		if log := r.store.GetLog(); log != nil {
 			status.RemainingLogBytes = max(0, local.MaxLogSize-log.GetRetainedSize(current.RestartLSN))
 		}

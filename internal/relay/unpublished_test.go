@@ -146,3 +146,26 @@ func TestOldPrepareInTheSliceIsRetained(t *testing.T) {
 	top.Publisher.MustExec(t, "ROLLBACK PREPARED 'outside'")
 	top.RequireConverged(t)
 }
+
+func TestOldPrepareIsNoLagOfOnePhaseSlot(t *testing.T) {
+	t.Parallel()
+	options := newForeignPrepareOptions("max_slot_lag")
+	options.Subscriptions = options.Subscriptions[1:]
+	options.PublisherSQL += "; ALTER PUBLICATION items SET TABLE item WHERE (id >= 0)"
+	top := topology.StartForTest(t, options)
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (-1); PREPARE TRANSACTION 'filtered'; BEGIN; INSERT INTO item VALUES (0); PREPARE TRANSACTION 'inside'")
+	for range 4 {
+		top.Publisher.MustExec(t, "SELECT pg_logical_emit_message(true, 'padding', repeat('x', 3 << 20))")
+		insertItems(t, top.Publisher, 3)
+		waitForQuery(t, top.Publisher, "true", fmt.Sprintf("SELECT confirmed_lsn >= '%s' OR state = 'lost' FROM pgfanout.slots", markPosition(t, top)))
+	}
+	if state := top.Publisher.MustQueryText(t, "SELECT state FROM pgfanout.slots"); state != "active" {
+		t.Fatalf("state of the slot: expected active, actual %s", state)
+	}
+	top.Relays[0].Kill()
+	requireNoError(t, top.Relays[0].Start())
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'filtered'")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'inside'")
+	top.RequireConverged(t)
+	requireFirstGeneration(t, top, top.Subscribers...)
+}

@@ -91,10 +91,10 @@ func (input *RetentionInput) isHeldByPeer(current Slot) bool {
 // findLossReason returns the reason for which a slot is lost, or an empty string.
 func (input *RetentionInput) findLossReason(current Slot) string {
 	restartLSN := current.RestartLSN
-	switch {
-	case input.EndLSN > restartLSN && uint64(input.EndLSN-restartLSN) > uint64(input.MaxSlotLag):
-		return fmt.Sprintf("restart_lsn %s is %d bytes behind LSN %s, which exceeds max_slot_lag = %d",
-			restartLSN, uint64(input.EndLSN-restartLSN), input.EndLSN, input.MaxSlotLag)
+	switch startLSN := current.GetLagStartLSN(); {
+	case input.EndLSN > startLSN && uint64(input.EndLSN-startLSN) > uint64(input.MaxSlotLag):
+		return fmt.Sprintf("its position %s is %d bytes behind LSN %s, which exceeds max_slot_lag = %d",
+			startLSN, uint64(input.EndLSN-startLSN), input.EndLSN, input.MaxSlotLag)
 	case restartLSN < input.Local.Floor:
 		// The local log is of no use to the slot until a peer has served it up to the local floor.
 		if input.HasUnreachablePeer || slices.ContainsFunc(input.Peers, func(peer RelayLog) bool { return peer.Floor <= restartLSN }) {

@@ -167,3 +167,12 @@ func (s Slot) HasSameState(other Slot) bool {
 
 // IsRetainingLog reports whether the log from RestartLSN must be kept for the slot.
 func (s Slot) IsRetainingLog() bool { return s.State != StateLost && s.RestartLSN != 0 }
+
+// GetLagStartLSN returns the position from which max_slot_lag counts. A slot without two-phase commit cannot release the
+// PREPAREs below ConfirmedLSN, which its subscriber has not received, so only max_log_size limits that part of its log.
+func (s Slot) GetLagStartLSN() pg.LSN {
+	if s.IsTwoPhase {
+		return s.RestartLSN
+	}
+	return max(s.RestartLSN, s.ConfirmedLSN)
+}

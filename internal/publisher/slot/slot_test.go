@@ -80,10 +80,18 @@ func TestPlanRetention(t *testing.T) {
 			input.OldestActiveLSN = 200
 			input.SizeFloor = 250
 		}, 250, ""},
-		"stored as lost":     {func(input *RetentionInput) { input.Slots[0].State = StateLost }, 800, ""},
-		"awaiting a copy":    {func(input *RetentionInput) { input.Slots[0] = input.Slots[0].Reset(time.Time{}) }, 800, ""},
-		"at the lag cap":     {func(input *RetentionInput) { input.MaxSlotLag = 700 }, 300, ""},
-		"above the lag cap":  {func(input *RetentionInput) { input.MaxSlotLag = 699 }, 300, "max_slot_lag = 699"},
+		"stored as lost":    {func(input *RetentionInput) { input.Slots[0].State = StateLost }, 800, ""},
+		"awaiting a copy":   {func(input *RetentionInput) { input.Slots[0] = input.Slots[0].Reset(time.Time{}) }, 800, ""},
+		"at the lag cap":    {func(input *RetentionInput) { input.MaxSlotLag = 700 }, 300, ""},
+		"above the lag cap": {func(input *RetentionInput) { input.MaxSlotLag = 699 }, 300, "max_slot_lag = 699"},
+		"one-phase slot with an old PREPARE": {func(input *RetentionInput) {
+			input.MaxSlotLag = 200
+			input.Slots[0].ConfirmedLSN = 800
+		}, 300, ""},
+		"one-phase slot above the lag cap": {func(input *RetentionInput) {
+			input.MaxSlotLag = 200
+			input.Slots[0].ConfirmedLSN = 799
+		}, 300, "max_slot_lag = 200"},
 		"ahead of the relay": {func(input *RetentionInput) { input.EndLSN = 200 }, 300, ""},
 		"above the size cap": {func(input *RetentionInput) { input.SizeFloor = 400 }, 300, "max_log_size = 1000"},
 		"held by a peer": {func(input *RetentionInput) {
