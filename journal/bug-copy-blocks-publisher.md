@@ -15,4 +15,6 @@ once the socket was full.
 
 **Cost:** Speed: more round trips to plan each partition; a silent publisher ends a snapshot after 15 s instead of 8 s.
 
-**Rejected or open:** A publisher on Windows lacks that setting, and keeps the messages.
+**Rejected or open:** A publisher on Windows lacks that setting, and no timeout of the server interrupts a blocked write. There the guard sends its messages only
+while it has no backend to guard, so a full socket cannot suspend it at a time that matters. `TestGuardSendsNothingWhileItHasABackendToGuard` runs that loop on
+Linux; no Windows server was tested.

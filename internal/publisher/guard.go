@@ -11,16 +11,18 @@ import (
 // guardSQL terminates the backends that match a condition when DDL waits for one of their table locks, because all
 // writes to the table would queue behind that DDL. The loop runs on the server, so it outlasts a client that is
 // paused or cut off. It would block once such a client's socket is full, so it sends messages only if nothing else
-// detects a closed connection. It reads no view, whose catalog locks it would keep.
+// detects a closed connection, and only while there is no backend to guard. It reads no view, whose catalog locks it would keep.
 const guardSQL = `DO $$ BEGIN LOOP
 	PERFORM pg_sleep(0.15), pg_stat_clear_snapshot();
 	IF EXISTS (SELECT FROM pg_lock_status() WHERE locktype = 'relation' AND NOT granted AND mode = 'AccessExclusiveLock') THEN
-		PERFORM pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL) WHERE (%s) AND pid IN (
+		PERFORM pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL) WHERE (%[1]s) AND pid IN (
 			WITH locks AS MATERIALIZED (SELECT * FROM pg_lock_status() WHERE locktype = 'relation')
 			SELECT held.pid FROM locks held JOIN locks awaited USING (database, relation)
 			WHERE held.granted AND NOT awaited.granted AND awaited.mode = 'AccessExclusiveLock' AND held.pid <> pg_backend_pid());
 	END IF;
-	IF current_setting('client_connection_check_interval') = '0' THEN RAISE INFO ''; END IF;
+	IF current_setting('client_connection_check_interval') = '0' THEN
+		IF NOT EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE (%[1]s) AND pid <> pg_backend_pid()) THEN RAISE INFO ''; END IF;
+	END IF;
 END LOOP; END $$`
 
 // GuardBackend keeps the backend pid from blocking DDL, until ctx or conn ends. conn must be closed afterwards.
