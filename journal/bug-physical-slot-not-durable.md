@@ -14,4 +14,6 @@
 **Cost:** One more replication slot for the duration of that statement.
 
 **Rejected or open:** Without a free slot, only a superuser's `CHECKPOINT` would make the position durable
-(`relays/minimal_slot_count_and_crash_lose_all_slots`). `check` warns of that and prints the setting; the explicit loss remains possible.
+(`relays/minimal_slot_count_and_crash_lose_all_slots`). PostgreSQL writes a physical slot only when it creates it and at a checkpoint, and a
+new slot starts at the last checkpoint, so no replacement works without a second entry. `check` only warned of that. It now fails and prints the setting
+(`TestCheckRequiresAFreeReplicationSlot`). A running relay logs the failed write and continues, since a stop would lose more.

@@ -105,3 +105,25 @@ func TestRefusedApplierDoesNotStoreDroppedSlot(t *testing.T) {
 	}
 	resyncSubscriber(t, top, subscriber)
 }
+
+func TestCheckRefusesHostOfAnotherPublisher(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newItemOptions())
+	other := topology.CreateForTest(t, newItemOptions())
+	setPublisherDSN(t, top, getFailoverDSN(top, other.Publisher.Server))
+	requireCheckFails(t, top, "remove it from publisher.dsn")
+	setPublisherDSN(t, top, top.Publisher.GetDSN()+" host=127.0.0.1,localhost")
+	top.MustRunCommand(t, "check")
+}
+
+func TestCheckRequiresAFreeReplicationSlot(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions()
+	options.PublisherOptions.Settings = map[string]string{"max_replication_slots": "1"}
+	top := topology.CreateForTest(t, options)
+	const remedy = "ALTER SYSTEM SET max_replication_slots = 2"
+	requireCheckFails(t, top, remedy)
+	top.Publisher.MustExec(t, remedy)
+	requireNoError(t, top.Publisher.Server.Restart(t.Context()))
+	top.MustRunCommand(t, "check")
+}

@@ -60,12 +60,10 @@ func (c *checker) checkReplicationAccess(ctx context.Context, conn *pgx.Conn) er
 	if err := conn.QueryRow(ctx, query).Scan(&limit, &otherCount); err != nil {
 		return err
 	}
-	if required := otherCount + len(c.config.Relays); limit > 0 && limit < required {
-		c.addFinding(SeverityError, fmt.Sprintf("max_replication_slots is %d, but the relays and %d other slots need %d", limit, otherCount, required),
-			formatRestartFix("max_replication_slots", required+1))
-	} else if limit == required {
-		c.addFinding(SeverityWarning, fmt.Sprintf("max_replication_slots is %d, so no slot is free to make the relays' positions durable, "+
-			"and a crash long after a checkpoint can lose every subscription's slot", limit), formatRestartFix("max_replication_slots", required+1))
+	if required := otherCount + len(c.config.Relays) + 1; limit > 0 && limit < required {
+		c.addFinding(SeverityError, fmt.Sprintf("max_replication_slots is %d, but the relays and %d other slots need %d, "+
+			"including a free one without which a crash can undo the relays' positions and lose every subscription's slot", limit, otherCount, required),
+			formatRestartFix("max_replication_slots", required))
 	}
 	return nil
 }

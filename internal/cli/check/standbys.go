@@ -13,13 +13,17 @@ import (
 
 // checkOtherHosts examines the hosts of publisher.dsn other than that of primary. ALTER SYSTEM and pg_hba.conf do not reach a standby.
 func (c *checker) checkOtherHosts(ctx context.Context, primary *pgx.Conn) error {
+	expected, err := publisher.ReadHostStatus(ctx, primary)
+	if err != nil {
+		return err
+	}
 	hosts, err := publisher.ParseHosts(c.config.Publisher.DSN)
 	for _, host := range hosts {
 		if host.String() == net.JoinHostPort(primary.Config().Host, fmt.Sprint(primary.Config().Port)) {
 			continue
 		}
 		start := len(c.findings)
-		if err := c.checkOtherHost(ctx, host); err != nil {
+		if err := c.checkOtherHost(ctx, host, expected); err != nil {
 			c.addFinding(SeverityWarning, "it was not examined: "+err.Error(), "")
 		}
 		for index := start; index < len(c.findings); index++ {
@@ -33,12 +37,28 @@ func (c *checker) checkOtherHosts(ctx context.Context, primary *pgx.Conn) error 
 	return err
 }
 
-func (c *checker) checkOtherHost(ctx context.Context, host *publisher.Host) error {
+func (c *checker) checkOtherHost(ctx context.Context, host *publisher.Host, primary publisher.HostStatus) error {
 	conn, err := host.Connect(ctx, nil)
 	if err != nil {
 		return err
 	}
 	defer sqlconn.Close(conn)
+	status, err := publisher.ReadHostStatus(ctx, conn)
+	if err != nil {
+		return err
+	}
+	const remedy = "remove it from publisher.dsn, or make it a standby of the publisher"
+	switch {
+	case status.SystemID != primary.SystemID || status.Database != primary.Database:
+		c.addFinding(SeverityError, fmt.Sprintf("it is another publisher: expected system identifier %d and database OID %d, actual %d and %d; %s",
+			primary.SystemID, primary.Database, status.SystemID, status.Database, remedy), "")
+		return nil
+	case !status.IsPrimary || status.GetIncarnation() == primary.GetIncarnation():
+	case status.Timeline == primary.Timeline:
+		c.addFinding(SeverityError, fmt.Sprintf("it is a second primary on timeline %d, and a relay may follow either; %s", status.Timeline, remedy), "")
+	default:
+		c.addFinding(SeverityWarning, fmt.Sprintf("it is a former primary on timeline %d, whose commits are not replicated; %s", status.Timeline, remedy), "")
+	}
 	findings, err := publisher.Check(ctx, conn)
 	if err != nil {
 		return err

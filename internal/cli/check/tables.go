@@ -127,15 +127,12 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 	if err != nil {
 		return err
 	}
-	if len(plan.Tables) > 0 && !c.WillCreateTables {
-		c.addEncodedFinding(SeverityError, fmt.Sprintf("the subscriber lacks the tables %v", plan.Tables),
-			"pass --create-tables to check, apply and up, or run on the subscriber:\n"+plan.FormatScript())
-	}
 	c.checkLockTable("subscriber", &s.server, max(estimateCopyLockCount(s.targets), createdTableLockCount*len(plan.Tables)))
 	progress, err := apply.ReadProgress(ctx, s.Subscription)
 	if err != nil {
 		return err
 	}
+	c.checkMissingTables(ctx, s, plan, progress)
 	existing := slices.DeleteFunc(published.ListDescriptors(targets), func(table *schema.Table) bool { return slices.Contains(plan.Tables, table.Name) })
 	reasons, err := apply.CheckTables(ctx, conn, existing)
 	if err != nil {
@@ -154,6 +151,21 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 		}
 	}
 	return nil
+}
+
+func (c *checker) checkMissingTables(ctx context.Context, s *subscriber, plan *provision.Plan, progress *apply.Progress) {
+	if c.WillCreateTables {
+		return
+	}
+	pending := plan.ListPendingTables(ctx, c.config, s.Subscription, progress)
+	missing := slices.DeleteFunc(slices.Clone(plan.Tables), func(name schema.TableName) bool { return slices.Contains(pending, name) })
+	fix := "pass --create-tables to check, apply and up"
+	if len(pending) == 0 { // the script would hide a rename in the backlog
+		fix += ", or run on the subscriber:\n" + plan.FormatScript()
+	}
+	if len(missing) > 0 {
+		c.addEncodedFinding(SeverityError, fmt.Sprintf("the subscriber lacks the tables %v", missing), fix)
+	}
 }
 
 func (c *checker) checkEmptiness(ctx context.Context, conn *pgx.Conn, name schema.TableName) error {
