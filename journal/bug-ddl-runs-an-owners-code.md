@@ -22,3 +22,7 @@ in a table of a privileged owner. A statement now lists its new types, and if a 
 That replaced the search for any domain with such code. The first two scenarios of `ddl_code.txt` show it.
 
 **Limit.** A table with functions still blocks if its owner lacks such a privilege.
+
+**A stop without a remedy.** An independent test of clients, by a model (`new_table_with_domain_of_application_role_blocks`), found that a new table with such a domain stopped
+without repair SQL, and was rolled back. The SQL now gives the table to the domain's owner, after creating it if necessary. Doing so automatically was rejected: any role that
+can create a type of the publisher's name would receive the table. The last scenario of `ddl_code.txt` runs the SQL.

@@ -10,6 +10,10 @@
 **Fix.** The catalog mirror has `indnullsnotdistinct`. For a type change, the subscriber's own conversion decides: if its constraint had the publisher's
 old digest, and lacks the new one afterwards, the publisher has replaced it. That covers unique indexes and exclusion constraints too.
 
+An independent test of clients, by a model, found two more. The digest of an exclusion constraint or a partial index now has its operators, deferrability and
+`NULLS NOT DISTINCT` (`exclusion_constraint_stays_after_replacement`). If a non-unique index that the publisher has dropped may have rejected a row, the conflict
+has repair SQL that drops it (`dropped_index_rejects_later_rows`). It is not dropped automatically, since the subscriber's queries may need it. A row of the dropping transaction gets no such SQL.
+
 **Rejected.** Dropping every constraint whose digest changes, which a plain conversion from `integer` to `bigint` does too.
 
 **Test.** `replaced_constraints.txt`.

@@ -38,7 +38,7 @@ That also fixed `followups/rewrite_reverts_values_of_trigger_helper`, in which t
 the value that such a helper changes is itself the converted one.
 
 **The helper's gap.** The test of the source now exempts a trigger only on proof: it is PL/pgSQL without `EXECUTE`, and names no user-defined function, no table of the hierarchy, and no
-relation with a rule or a replica trigger. With any other trigger every converted value must be equal, and numbers now compare equal in any scale. The last scenario of `ddl_code.txt` shows both.
+relation with a rule or a replica trigger. With any other trigger every converted value must be equal, and numbers now compare equal in any scale. A scenario of `ddl_code.txt` shows both.
 
 A rule without the source was rejected. `USING to_timestamp(seconds)` beside a trigger that ignores the column must proceed, and `USING amount * 100` beside one that sums it must stop.
 The rows of the two cases differ in the same way, and the server records no dependencies of PL/pgSQL. A call through a user-defined operator or cast remains unnoticed.

@@ -132,3 +132,18 @@ func (e dependentEditor) addConstraintsToRepair(err error, change *schema.TableC
 	ownership := ddl.Statement{SQL: fmt.Sprintf("ALTER TABLE %s OWNER TO %s", name.Quote(), pg.QuoteIdentifier(e.store.Conn.Config().User))}
 	return refusal.WithRepairSQL(refusal.RepairSQL + "; " + ddl.FormatScript(append(generator.Statements, ownership)))
 }
+
+// requireTrustedTypes refuses a table that creation has just created, if a less privileged role controls code of its types. The stop
+// rolls that back, so the repair SQL creates the table for that role.
+func (e dependentEditor) requireTrustedTypes(change *schema.TableChange, table *ddl.Table, creation []ddl.Statement) error {
+	if !slices.ContainsFunc(table.Columns, func(column ddl.Column) bool { return column.ContainedTypes != nil }) {
+		return nil
+	}
+	_, err := e.loadOwner(table.OID)
+	refusal, isRefusal := errors.AsType[*failure.Error](err)
+	if !isRefusal || refusal.RepairSQL == "" {
+		return err
+	}
+	script, _ := errors.AsType[*failure.Error](e.addConstraintsToRepair(refusal.WithRepairSQL(ddl.FormatScript(creation)), change))
+	return refusal.WithRepairSQL(script.RepairSQL + "; " + refusal.RepairSQL + "; " + e.store.ID.GetTableClaimSQL(table.Name, change.GetTableOID()))
+}

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"cmp"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +18,9 @@ import (
 // explainRefusal is describeRefusal for the failure of one statement. If objects of the subscriber's own prevent that,
 // it rolls back the entry, and returns a failure whose repair SQL creates them anew.
 func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements []ddl.Statement) error {
+	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure && cause.RepairSQL != "" { // the statement has not run
+		return err
+	}
 	if !isRefusal(err) || refused.Subject.Relation == 0 || sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return describeRefusal(err, statements)
 	}

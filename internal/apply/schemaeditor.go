@@ -202,6 +202,7 @@ func (e schemaEditor) createTable(change *schema.TableChange) (*ddl.Table, error
 	if err := tableNamer(e).requireFreeName(change.After.Table.Name); err != nil {
 		return nil, err
 	}
+	firstIndex := len(e.executedStatements)
 	hasParent, err := partitionEditor(e).createPartitionTable(change)
 	if err == nil && !hasParent {
 		err = e.runRequired(func(g *ddl.Generator) { g.CreateTable(change) })
@@ -215,6 +216,9 @@ func (e schemaEditor) createTable(change *schema.TableChange) (*ddl.Table, error
 	}
 	if hasParent || err != nil {
 		return table, err
+	}
+	if err = dependentEditor(e).requireTrustedTypes(change, table, e.executedStatements[firstIndex:]); err != nil {
+		return nil, err
 	}
 	return nil, e.runRequired(func(g *ddl.Generator) {
 		g.ReplaceTypes("text", g.Catalog.ListRowTypeColumns(change.After.Table, true)...)

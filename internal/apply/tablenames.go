@@ -184,9 +184,13 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 	// Ranges that have followed the former table's need not cover the rows of one that is partitioned otherwise.
 	mayHaveSameKey := change.IsPartitioned && len(change.Partitions) == 0 || slices.ContainsFunc(change.Partitions, occupant.HasKeyOf)
 	if change.Parent == nil && occupant.PartitionStrategy != 0 && !mayHaveSameKey {
-		if hasFollowed, err := tableClaimer(e).hasOwnedDescendant(occupant.OID); err != nil {
+		hasFollowed, err := tableClaimer(e).hasOwnedDescendant(occupant.OID)
+		if err != nil {
 			return err
-		} else if hasFollowed {
+		}
+		if descendants, err := e.readDescendants(occupant.OID); err != nil {
+			return err
+		} else if hasFollowed || len(descendants) == 0 {
 			return e.releaseName(occupant)
 		}
 	}

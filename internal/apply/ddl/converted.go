@@ -21,10 +21,15 @@ import (
 type expressionTrees struct {
 	IndexColumns          []int16 // nil for a CHECK constraint
 	Expression, Predicate string
+	schema.IndexOptions
 }
 
-// indexTreesSQL selects the expressionTrees of a row of pg_index.
-const indexTreesSQL = "indkey::int2[], coalesce(indexprs::text, ''), coalesce(indpred::text, '')"
+// These select the expressionTrees of a row of pg_constraint and of pg_index.
+const (
+	checkTreesSQL = "NULL::int2[], conbin::text, '', false, false, NULL::oid[]"
+	indexTreesSQL = `indkey::int2[], coalesce(indexprs::text, ''), coalesce(indpred::text, ''), NOT indimmediate, indnullsnotdistinct,
+		(SELECT conexclop FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype = 'x')`
+)
 
 // computeDigest returns schema.Constraint.ExpressionDigest.
 func (t expressionTrees) computeDigest() uint32 {
@@ -41,7 +46,7 @@ func (t expressionTrees) computeDigest() uint32 {
 	for _, number := range t.IndexColumns {
 		columns = binary.LittleEndian.AppendUint16(columns, uint16(number))
 	}
-	return schema.DigestIndex(columns, digestTree(t.Expression), digestTree(t.Predicate), 0)
+	return t.ExtendDigest(schema.DigestIndex(columns, digestTree(t.Expression), digestTree(t.Predicate), 0))
 }
 
 var (
@@ -53,14 +58,15 @@ var (
 // readPublisherDigest returns the ExpressionDigest that the table's counterpart of constraint would have in version. It returns 0 if
 // that is unknown, or if a column lacks the type that it has in version.
 func (c *Catalog) readPublisherDigest(ctx context.Context, conn *pgx.Conn, table *Table, version *schema.Table, constraint schema.Constraint) (uint32, error) {
-	rows, _ := conn.Query(ctx, `SELECT NULL::int2[], conbin::text, '' FROM pg_constraint WHERE conrelid = $1 AND conname = $2::text AND contype = 'c' AND $3
+	rows, _ := conn.Query(ctx, `SELECT `+checkTreesSQL+` FROM pg_constraint WHERE conrelid = $1 AND conname = $2::text AND contype = 'c' AND $3
 		UNION ALL SELECT `+indexTreesSQL+` FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = $1 AND relname = $2 AND NOT $3`,
 		table.OID, constraint.Name, constraint.Kind == schema.ConstraintCheck) // CollectOneRow returns the error
 	trees, err := pgx.CollectOneRow(rows, pgx.RowToStructByPos[expressionTrees])
 	if errors.Is(err, pgx.ErrNoRows) {
 		return 0, nil
 	}
-	isKnown := err == nil && !localObjectPattern.MatchString(trees.Expression+trees.Predicate)
+	isKnown := err == nil && !localObjectPattern.MatchString(trees.Expression+trees.Predicate) &&
+		!slices.ContainsFunc(trees.ExclusionOperators, func(oid pg.OID) bool { return oid >= pg.FirstNormalOID })
 	translateNumber := func(number int16) int16 {
 		if column := findElement(table.Columns, func(column Column) bool { return column.Number == number }); column != nil {
 			if index := version.FindColumn(column.Name); index >= 0 && c.hadTypeOf(column, version.Columns[index]) {

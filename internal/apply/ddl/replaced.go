@@ -64,7 +64,7 @@ func ReadReplacedDependents(ctx context.Context, records *store.Store, subject S
 
 // readExpressionDigests returns schema.Constraint.ExpressionDigest for the CHECK constraints, exclusion constraints and indexes among oids.
 func readExpressionDigests(ctx context.Context, conn *pgx.Conn, oids []pg.OID) ([]uint32, error) {
-	rows, _ := conn.Query(ctx, `SELECT NULL::int2[], conbin::text, '' FROM pg_constraint WHERE oid = ANY ($1) AND contype = 'c'
+	rows, _ := conn.Query(ctx, `SELECT `+checkTreesSQL+` FROM pg_constraint WHERE oid = ANY ($1) AND contype = 'c'
 		UNION ALL SELECT `+indexTreesSQL+` FROM pg_index
 		WHERE indexrelid = ANY ($1 || ARRAY(SELECT conindid FROM pg_constraint WHERE oid = ANY ($1) AND contype = 'x'))`, oids) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (uint32, error) {

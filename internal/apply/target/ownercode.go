@@ -132,6 +132,9 @@ func (t tableBuilder) refuseOtherOwners(code []ownerCodeRow) error {
 		if row.ObjectKind == "parent" { // its owner already has access to the rows
 			return refusal.WithRepairSQL("DO " + pg.QuoteLiteral(fmt.Sprintf(partitionTransferBlock, pg.QuoteLiteral(row.OtherOwner), pg.QuoteLiteral(t.Source.Name.Quote()))))
 		}
+		if row.ObjectKind == "type" {
+			return refusal.WithRepairSQL("ALTER TABLE " + t.Source.Name.Quote() + " OWNER TO " + pg.QuoteIdentifier(row.OtherOwner))
+		}
 		return refusal
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
 
@@ -24,7 +25,9 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 			}
 		}
 	}
+	exclusionOperators := map[pg.OID][]pg.OID{}
 	for _, source := range sources {
+		exclusionOperators[source.getOID(constraintOID)] = source.getOIDVector(constraintExclusionOperators)
 		constraint := schema.Constraint{
 			OID: source.getOID(constraintOID), Name: source.getString(constraintName), Kind: schema.ConstraintKind(source.getByte(constraintKind)),
 			Domain: source.getOID(constraintDomain), Columns: source.getVector(constraintColumns),
@@ -45,12 +48,13 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 		if index := slices.IndexFunc(constraints, func(constraint schema.Constraint) bool {
 			return constraint.Kind == schema.ConstraintExclusion && constraint.Name == class.getString(className)
 		}); index >= 0 {
-			constraints[index].ExpressionDigest, constraints[index].ConstantsDigest = digestIndex(&source, 0), digestIndex(&source, 4)
+			constraints[index].ExpressionDigest = digestIndexOptions(&source, exclusionOperators[constraints[index].OID])
+			constraints[index].ConstantsDigest = digestIndex(&source, 4)
 		}
 		if source.getBool(indexIsUnique) && source.getBool(indexIsValid) && !source.getBool(indexIsPrimary) && !isPlainIndex(&source) {
 			constraints = append(constraints, schema.Constraint{
 				OID: source.getOID(indexOID), Name: class.getString(className), Kind: schema.ConstraintUniqueIndex,
-				ExpressionDigest: digestIndex(&source, 0), ConstantsDigest: digestIndex(&source, 4),
+				ExpressionDigest: digestIndexOptions(&source, nil), ConstantsDigest: digestIndex(&source, 4),
 			})
 		} else if !source.getBool(indexIsUnique) && !source.getBool(indexIsExclusion) && (class.getOID(classAccessMethod) != btreeAccessMethodOID || !isPlainIndex(&source)) {
 			constraints = append(constraints, schema.Constraint{
@@ -69,4 +73,10 @@ func digestIndex(index *fields, offset int) uint32 {
 		return 0
 	}
 	return schema.DigestIndex(index[indexColumns], index[indexExpressions], index[indexPredicate], offset)
+}
+
+// digestIndexOptions returns the ExpressionDigest of a unique index or an exclusion constraint.
+func digestIndexOptions(index *fields, operators []pg.OID) uint32 {
+	options := schema.IndexOptions{IsDeferrable: !index.getBool(indexIsImmediate), HasEqualNulls: index.getBool(indexHasEqualNulls), ExclusionOperators: operators}
+	return options.ExtendDigest(digestIndex(index, 0))
 }

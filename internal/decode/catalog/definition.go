@@ -223,6 +223,7 @@ const (
 	constraintExpression
 	constraintReferencedClass
 	constraintReferencedColumns
+	constraintExclusionOperators
 )
 
 // The fields of a pg_attrdef row.
@@ -310,6 +311,7 @@ var definitions = [...]definition{
 		constraintClass: {name: "conrelid"}, constraintDomain: {name: "contypid"}, constraintColumns: {name: "conkey", kind: kindVector},
 		constraintExpression:      {name: "conbin", kind: kindExpression},
 		constraintReferencedClass: {name: "confrelid"}, constraintReferencedColumns: {name: "confkey", kind: kindVector},
+		constraintExclusionOperators: {name: "conexclop", kind: kindOIDVector},
 	}},
 	pgAttrdef: {name: "pg_attrdef", oid: 2604, groupField: defaultClass, keyField: defaultNumber, columns: []columnDefinition{
 		defaultOID: {name: "oid"}, defaultClass: {name: "adrelid"}, defaultNumber: {name: "adnum"}, defaultExpression: {name: "adbin", kind: kindExpression},

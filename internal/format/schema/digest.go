@@ -6,6 +6,9 @@ import (
 	"hash/crc32"
 	"regexp"
 	"slices"
+
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
 )
 
 // The layout of the result of DigestExpression.
@@ -42,4 +45,18 @@ func DigestIndex(columns, expressionDigests, predicateDigests []byte, offset int
 		data = append(data, digests[min(offset, len(digests)):min(StructureDigestOffset, len(digests))]...)
 	}
 	return crc32.ChecksumIEEE(data)
+}
+
+// IndexOptions holds what decides, besides the columns and expressions of an index, which rows it rejects.
+type IndexOptions struct {
+	IsDeferrable, HasEqualNulls bool
+	ExclusionOperators          []pg.OID
+}
+
+// ExtendDigest adds the options to a result of DigestIndex. The zero value leaves it unchanged, and 0 stays unknown.
+func (o IndexOptions) ExtendDigest(digest uint32) uint32 {
+	if digest == 0 || !o.IsDeferrable && !o.HasEqualNulls && len(o.ExclusionOperators) == 0 {
+		return digest
+	}
+	return crc32.Update(digest, crc32.IEEETable, codec.AppendList(codec.AppendBool(codec.AppendBool(nil, o.IsDeferrable), o.HasEqualNulls), o.ExclusionOperators, codec.AppendInteger))
 }
