@@ -101,7 +101,7 @@ func verifySubscription(ctx context.Context, output console, options verifyOptio
 		output.printf("%s", result.Format())
 		return nil
 	}
-	results, err := verifyIfStopped(ctx, collector, options)
+	results, err := verifyIfStopped(ctx, output, collector, options)
 	if results == nil && err == nil {
 		return verify.Run(ctx, options.Options, report)
 	}
@@ -118,7 +118,7 @@ const stopConfirmationTime = 3 * time.Second
 
 // verifyIfStopped returns nil and no error if the subscriber catches up. One that is equal at its position
 // but does not apply its pending changes has results, and the error of the wait.
-func verifyIfStopped(ctx context.Context, collector *status.Collector, options verifyOptions) ([]*verify.Result, error) {
+func verifyIfStopped(ctx context.Context, output console, collector *status.Collector, options verifyOptions) ([]*verify.Result, error) {
 	lsn, err := resolveLSN(ctx, options.Config, lsnFlag{})
 	if err != nil {
 		return nil, err
@@ -134,6 +134,7 @@ func verifyIfStopped(ctx context.Context, collector *status.Collector, options v
 	if compareErr == nil && outcome.IsConclusive() {
 		return outcome.Results, nil
 	}
+	_, _ = fmt.Fprintf(output.stderr, "%v\nwaiting for it to resume, within --timeout %s\n", err, options.timeout)
 	switch err := options.WaitForLSN(ctx, lsn); {
 	case err == nil:
 		return nil, nil
