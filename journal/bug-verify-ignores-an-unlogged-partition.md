@@ -6,7 +6,7 @@
 
 **Cause.** WAL has no rows of an unlogged or foreign partition, so both the copy and the comparison omit it.
 
-**Fix.** `verify` counts the slice's rows in such partitions, exits with 7 if there is one, and prints the `SET LOGGED` or `DETACH` that ends it.
+**Fix.** `verify` counts the slice's rows in such partitions, exits with 7 if there is one, and prints the `SET LOGGED` or `DETACH` that ends it. `check` warns of the partition.
 
 **Rejected.** Replicating them is impossible: no change of theirs reaches WAL. Copying them once, as built-in replication does, leaves rows that are
 silently outdated. Stopping the subscription would stop every load that fills an unlogged partition and then runs `SET LOGGED`, which works.

@@ -53,7 +53,7 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 
 // checkStoredRows runs the checks that lock the table, or reports who prevents that.
 func (c *checker) checkStoredRows(ctx context.Context, target *publication.Table) error {
-	err := errors.Join(c.checkReadAccess(ctx, target), c.checkToastValues(ctx, target))
+	err := errors.Join(c.checkReadAccess(ctx, target), c.checkToastValues(ctx, target), c.checkOmittedPartitions(ctx, target))
 	if !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		return err
 	}
@@ -78,6 +78,15 @@ func (c *checker) checkReadAccess(ctx context.Context, target *publication.Table
 	c.addEncodedFinding(SeverityError, fmt.Sprintf("the relay cannot copy table %s: %v", target.Table.Name, err),
 		fmt.Sprintf("on the publisher: GRANT pg_read_all_data TO %s; and for a table with row security: ALTER ROLE %[1]s BYPASSRLS;", c.primary.Role))
 	return nil
+}
+
+func (c *checker) checkOmittedPartitions(ctx context.Context, target *publication.Table) error {
+	omitted, err := published.FindOmittedPartitions(ctx, c.publisher.Conn, target)
+	if len(omitted.OIDs) > 0 {
+		c.addEncodedFinding(SeverityWarning, fmt.Sprintf("table %s has unlogged or foreign partitions, whose rows are not replicated", target.Table.Name),
+			"on the publisher: "+omitted.RemedySQL)
+	}
+	return err
 }
 
 // checkToastValues warns if a row could enter a filter without a value that WAL omits.
