@@ -8,3 +8,6 @@ Found by an independent test of the decoder, by a model: `decoder/encodings_with
 
 **Not fixed; no fix was built.** The applier would have to transcode every name, GID and value, including the strings inside binary values. A
 subscriber in UTF8 or in the publisher's encoding works.
+
+Two shortcuts were examined. `CREATE DEFAULT CONVERSION` on the subscriber needs a C function, and the built-in ones reject any other pair of encodings.
+Sending the bytes without conversion is right only for ASCII, and the strings inside binary values would need the same traversal to prove that.

@@ -31,6 +31,16 @@ subscriber holds the budget. The applier reserves before it allocates a large pa
 
 **Cost.** Rows from 4 MiB on are written to the relay's disk twice, and those from 32 MiB on pass one at a time.
 
-## Unpublished tables (open)
+## Unpublished tables (reduced, not bounded)
 
-`guards/unpublished_tables_exceed_relay_memory`: the catalog mirror is outside the budgets.
+**Symptom.** `guards/unpublished_tables_exceed_relay_memory`: a relay used 872 MiB with 20,000 tables of 100 columns.
+
+**Cause.** Each column had a catalog row, a summary of its tuple and two descriptors in memory, and the page images of a `VACUUM` stayed uncompressed until a checkpoint.
+
+**Fix.** The attribute rows of a table are compressed between its changes, and so are summaries and page images. Only a table that is written gets the
+descriptors for decoding. The script's peak fell to 396 MiB.
+
+**Test.** The script. The random tests of the mirror compare it with the server's catalog.
+
+**Open.** Memory still grows with the number of columns: `wide_unpublished_tables_exceed_relay_memory`. The schema state has a descriptor of every table, because
+any can be published by the next commit, and readers of the log must then know it without the mirror. A bound needs a log format in which an unpublished table has none.

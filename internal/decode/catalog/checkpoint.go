@@ -118,7 +118,7 @@ func appendStore(dst []byte, rows store) []byte {
 	runs := slices.Collect(slices.Chunk(slices.SortedFunc(maps.Keys(rows), compareGroupKeys), runLength))
 	return codec.AppendList(dst, runs, func(dst []byte, groups []groupKey) []byte {
 		encoded = codec.AppendList(encoded[:0], groups, func(dst []byte, group groupKey) []byte {
-			return codec.AppendList(appendGroupKey(dst, group), rows[group], appendItem)
+			return codec.AppendList(appendGroupKey(dst, group), rows.getItems(group), appendItem)
 		})
 		return codec.AppendBytes(dst, packBytes(encoded))
 	})

@@ -32,6 +32,9 @@ func (m *Mirror) Commit(xid pg.XID, subXIDs []pg.XID) *schema.Change {
 	previous := m.listRelations(staleNodes)
 	m.discardDescriptors(staleNodes)
 	change := m.describeChange(open, previous, m.committed)
+	for oid := range previous {
+		m.committed.committed.packAttributes(oid)
+	}
 	m.Discard(xid)
 	if !affectsTables(change) && (!hasPublicationRows || reflect.DeepEqual(previousPublications, m.publications)) {
 		return nil

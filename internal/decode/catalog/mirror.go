@@ -48,6 +48,7 @@ func (m *Mirror) buildDescriptors(rows store) {
 	for _, group := range slices.SortedFunc(maps.Keys(rows), compareGroupKeys) {
 		if group.catalog == pgClass {
 			m.committed.getRelation(group.oid)
+			rows.packAttributes(group.oid)
 		}
 	}
 	for id := range definitions {
@@ -104,13 +105,16 @@ func (m *Mirror) Resolve(file wal.RelFileLocator, topLevelXID pg.XID) (*Relation
 			return nil, fmt.Errorf("resolve file %s: %w", file, ErrUnknownRelation)
 		}
 	}
+	visible.describeAttributes(relation)
 	visible.recentFiles.put(file.FileNode, key, relation)
 	return relation, nil
 }
 
 // ResolveOID is like Resolve for a relation's OID.
 func (m *Mirror) ResolveOID(oid pg.OID, topLevelXID pg.XID) (*Relation, error) {
-	if relation := m.getDescriptors(topLevelXID).getRelation(oid); relation != nil {
+	visible := m.getDescriptors(topLevelXID)
+	if relation := visible.getRelation(oid); relation != nil {
+		visible.describeAttributes(relation)
 		return relation, nil
 	}
 	return nil, fmt.Errorf("resolve OID %d: %w", oid, ErrUnknownRelation)

@@ -36,6 +36,9 @@ func (m *Mirror) observeBlocks(record *wal.Record, topLevelXID pg.XID) error {
 			continue
 		}
 		if file = m.findCatalogFile(block, topLevelXID); file != nil {
+			if len(block.Image) > 0 {
+				m.pages.countImage()
+			}
 			if err := file.updatePage(block, record.EndLSN); err != nil {
 				return fmt.Errorf("mirror %s at LSN %s: %w", definitions[file.catalog].name, record.LSN, err)
 			}

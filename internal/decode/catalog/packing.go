@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/klauspost/compress/s2"
 
 	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/wal"
 )
 
@@ -48,3 +50,27 @@ func (p *page) unpackTuples() [][]byte {
 }
 
 func (p *page) readTuples(reader *codec.Reader) { p.tuples = codec.ReadList(reader, readCopy) }
+
+const (
+	// packedMember is that of the only item of a packed group, whose row has the compressed items.
+	packedMember = math.MaxUint64
+	// minPackedItemCount is the size from which packing a group saves most of its memory.
+	minPackedItemCount = 8
+)
+
+// packAttributes compresses the committed attributes of a class until the next write. They are most of a large catalog, and
+// are read only to build a descriptor.
+func (s store) packAttributes(class pg.OID) {
+	if group := (groupKey{pgAttribute, class}); len(s[group]) >= minPackedItemCount {
+		s[group] = []item{{packedMember, packBytes(codec.AppendList(nil, s[group], appendItem))}}
+	}
+}
+
+// getItems returns the items of a group. Those of a packed group are a copy.
+func (s store) getItems(group groupKey) []item {
+	items := s[group]
+	if group.catalog == pgAttribute && len(items) == 1 && items[0].member == packedMember {
+		_ = readPacked(items[0].row, func(reader *codec.Reader) { items = codec.ReadList(reader, readItem) }) // only packAttributes writes it
+	}
+	return items
+}

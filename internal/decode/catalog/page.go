@@ -39,7 +39,7 @@ const (
 type page struct {
 	lsn    pg.LSN // the end of the last record that referred to the block; 0 if it has only summaries
 	tuples [][]byte
-	packed []byte // replaces tuples from a checkpoint until the page is used
+	packed []byte // replaces tuples from a checkpoint or countImage until the page is used
 }
 
 // catalogFile is one file of a mirrored catalog.
@@ -61,6 +61,20 @@ type pageCache struct {
 	retainedCount int
 	// livePageCount is the number of pages after the last removal of dead tuples.
 	livePageCount int
+	imageCount    int // since countImage has last packed the pages
+}
+
+// countImage precedes the loading of a page image. VACUUM logs one for every page of a catalog, so all are packed at intervals.
+func (c *pageCache) countImage() {
+	if c.imageCount++; c.imageCount < c.retainedCount {
+		return
+	}
+	c.imageCount = 0
+	for _, file := range c.files {
+		for _, cached := range file.pages {
+			cached.packTuples()
+		}
+	}
 }
 
 // updatePage applies the image or the initialization of a block, if the record has either.

@@ -252,6 +252,7 @@ func (p *publisher) requireEqualRelations(expected *Mirror, topLevelXID pg.XID) 
 	}
 	for oid, relation := range expected.committed.relations {
 		class, _ := expected.committed.getObject(pgClass, oid)
+		expected.committed.describeAttributes(relation)
 		if oid < pg.FirstNormalOID || class.getOID(classFileNode) == 0 || class.getByte(classPersistence) == persistenceTemporary {
 			continue
 		}

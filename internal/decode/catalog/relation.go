@@ -45,7 +45,7 @@ type Relation struct {
 	// The remaining fields are set only for KindTable.
 	schema.Relation
 	ToastOID   pg.OID      // 0 if there is no TOAST relation
-	Attributes []Attribute // in attnum order, including dropped attributes
+	Attributes []Attribute // in attnum order, including dropped attributes; set only in a result of Resolve or ResolveOID
 
 	isTransient bool      // the heap of a rewrite
 	withOrigin  *Relation // caches the result of Mirror.AddOrigin
@@ -174,23 +174,16 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 		OID: relation.OID, Identity: identity,
 		Name: schema.TableName{Namespace: d.getNamespaceName(namespace), Name: class.getString(className)},
 	}
-	sources := d.listRows(pgAttribute, relation.OID)
-	relation.Attributes = slices.Grow(relation.Attributes, len(sources))
-	for _, source := range sources {
-		attribute := Attribute{Storage: source.getStorage(attributeLength, attributeAlignment), ColumnIndex: -1, AbsentValue: nullAbsentValue}
+	for _, source := range d.listRows(pgAttribute, relation.OID) {
 		if !source.getBool(attributeIsDropped) {
 			columnType := d.useType(groupKey{pgClass, relation.OID}, source.getOID(attributeType))
 			number := source.getInt16(attributeNumber)
-			attribute.ColumnIndex = len(table.Columns)
-			attribute.Converter = columnType.converter
-			attribute.AbsentValue = newAbsentValue(&source, columnType)
 			table.Columns = append(table.Columns, schema.Column{
 				Name: source.getString(attributeName), Number: number, Type: columnType.descriptor,
 				TypeModifier: int32(source.getInteger(attributeTypeModifier)), Generated: source.getByte(attributeGenerated),
 				IsKey: identity == schema.IdentityFull || slices.Contains(keyNumbers, number),
 			})
 		}
-		relation.Attributes = append(relation.Attributes, attribute)
 	}
 	table.Columns = slices.Clone(table.Columns) // frees the spare capacity
 	relation.Kind = KindTable
@@ -205,6 +198,25 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 		relation.IsDetachPending = links[0].getBool(inheritsIsDetachPending)
 	}
 	relation.Definition = d.buildDefinition(class, &relation.Relation)
+}
+
+// describeAttributes completes a result of getRelation. Only the tables that are written need that memory.
+func (d *descriptors) describeAttributes(relation *Relation) {
+	if relation.Kind != KindTable || relation.Attributes != nil {
+		return
+	}
+	sources := d.listRows(pgAttribute, relation.OID)
+	relation.Attributes = make([]Attribute, len(sources))
+	columnCount := 0
+	for index, source := range sources {
+		attribute := Attribute{Storage: source.getStorage(attributeLength, attributeAlignment), ColumnIndex: -1, AbsentValue: nullAbsentValue}
+		if !source.getBool(attributeIsDropped) {
+			columnType := d.getType(source.getOID(attributeType))
+			attribute.ColumnIndex, attribute.Converter, attribute.AbsentValue = columnCount, columnType.converter, newAbsentValue(&source, columnType)
+			columnCount++
+		}
+		relation.Attributes[index] = attribute
+	}
 }
 
 // getIdentity returns the effective replica identity and the attribute numbers of its index.

@@ -32,7 +32,7 @@ type item struct {
 	row    row // in an overlay, nil for a deleted row
 }
 
-// store holds each group sorted by member. It has no empty group.
+// store holds each group sorted by member. It has no empty group. Read a group of pgAttribute by getItems, because it may be packed.
 type store map[groupKey][]item
 
 func findItem(items []item, member uint64) (int, bool) {
@@ -42,7 +42,7 @@ func findItem(items []item, member uint64) (int, bool) {
 }
 
 func (s store) getRow(key rowKey) (row, bool) {
-	items := s[key.group]
+	items := s.getItems(key.group)
 	if index, isFound := findItem(items, key.member); isFound {
 		return items[index].row, true
 	}
@@ -50,16 +50,17 @@ func (s store) getRow(key rowKey) (row, bool) {
 }
 
 func (s store) putRow(key rowKey, value row) {
-	items := s[key.group]
+	items := s.getItems(key.group)
 	if index, isFound := findItem(items, key.member); isFound {
 		items[index].row = value
+		s[key.group] = items
 	} else {
 		s[key.group] = slices.Insert(items, index, item{key.member, value})
 	}
 }
 
 func (s store) removeRow(key rowKey) {
-	items := s[key.group]
+	items := s.getItems(key.group)
 	switch index, isFound := findItem(items, key.member); {
 	case !isFound:
 	case len(items) == 1:
@@ -91,7 +92,7 @@ func (v view) getObject(id catalogID, oid pg.OID) (*fields, bool) {
 
 // listRows returns the rows of a group in member order.
 func (v view) listRows(id catalogID, oid pg.OID) []fields {
-	committed := v.committed[groupKey{id, oid}]
+	committed := v.committed.getItems(groupKey{id, oid})
 	overlay := v.overlay[groupKey{id, oid}]
 	rows := make([]fields, 0, len(committed))
 	for len(committed) > 0 || len(overlay) > 0 {

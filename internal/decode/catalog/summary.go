@@ -142,6 +142,7 @@ func (m *Mirror) querySummaries(ctx context.Context, conn *pgx.Conn, id catalogI
 	var group, member, tupleLength int64
 	var hasNull bool
 	pages := map[uint32]*page{}
+	var previous *page
 	result, _ := conn.Query(ctx, fmt.Sprintf("SELECT ctid, %s, %s, pg_column_size(c.*), NOT c.* IS NOT NULL FROM %s AS c", keyColumns...))
 	_, err := pgx.ForEachRow(result, []any{&tid, &group, &member, &tupleLength, &hasNull}, func() error {
 		headerLength := loggedTupleOffset + loggedHeaderSize
@@ -149,7 +150,11 @@ func (m *Mirror) querySummaries(ctx context.Context, conn *pgx.Conn, id catalogI
 			headerLength += (attributeCount + 7) / 8
 		}
 		if pages[tid.BlockNumber] == nil {
-			pages[tid.BlockNumber] = &page{}
+			if previous != nil {
+				previous.packTuples()
+			}
+			previous = &page{}
+			pages[tid.BlockNumber] = previous
 		}
 		dataLength := int(tupleLength) - (headerLength+7)&^7
 		return pages[tid.BlockNumber].setTuple(tid.OffsetNumber, newSummary(makeKey(id, pg.OID(group), pg.OID(member)), dataLength))

@@ -72,8 +72,8 @@ func (m *Mirror) CompleteDefinitions(ctx context.Context, conn *pgx.Conn) error 
 		return fmt.Errorf("read the publisher's table definitions: %w", err)
 	}
 	rows := m.committed.committed
-	for group, items := range current.committed.committed {
-		for _, source := range items {
+	for group := range current.committed.committed {
+		for _, source := range current.committed.committed.getItems(group) {
 			m.completeRow(rowKey{group, source.member}, source.row)
 		}
 		parentKey := makeKey(pgInherits, group.oid, 1)

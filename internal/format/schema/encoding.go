@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"slices"
+
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 )
@@ -78,6 +80,7 @@ func (d typeDecoder) readTable(r *codec.Reader) *Table {
 		}
 		return column
 	})
+	t.Columns = slices.Clone(t.Columns) // frees the spare capacity
 	return t.Seal()
 }
 

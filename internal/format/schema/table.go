@@ -88,9 +88,9 @@ func (t *Type) GetBaseType() *Type {
 // Column is a column that is not dropped.
 type Column struct {
 	Name         string
-	Number       int16 // attnum
 	Type         *Type
 	TypeModifier int32
+	Number       int16 // attnum
 	IsKey        bool  // part of the replica identity; true for every column under IdentityFull
 	Generated    uint8 // attgenerated: 0, 's' (stored) or 'v' (virtual)
 }
