@@ -8,14 +8,23 @@
 
 **Fix.** An unlogged marker shows whether the server has crashed since the last recovery. If so, a recorded transaction that is neither prepared nor committed is prepared again. Its state file restores the original at any later start, without the rows that a query has meanwhile marked as aborted. So a GID that exists twice is rolled back and prepared once more, and an adopted transaction that returns after its replacement is rolled back.
 
-A transaction that is prepared after a crash commits only on proof that it was never lost. The loss needs an XID that is newer than the last complete checkpoint, so the applier records each checkpoint that it sees, and after a crash or a promotion the range of XIDs above it. A transaction in such a range is *unproven*. It stays prepared while it is in doubt, and once the relay has its verdict it is rolled back and prepared again. `drop` refuses to commit one.
+A transaction that is prepared after a crash commits only on evidence that it was never lost. The applier records the subscriber's last checkpoint and the end of its WAL, five times a second. There are three kinds of evidence:
+
+- Its XID is older than a complete checkpoint, which the loss excludes.
+- The server has recovered only once. `pg_stat_recovery_prefetch` counts the block references that the last recovery replayed. If those do not fit between the recorded LSN and the end of that recovery, it began before that LSN, and so no recovery had completed in between.
+- The server is a standby that was promoted and has not restarted.
+
+Any other transaction is *unproven*. It is rolled back and prepared again once a stream is open, and `drop` refuses to commit it.
 
 **Rejected.**
 
-- Inferring the number of starts from the time of the statistics' reset, with exemptions for a running applier and a promotion (`relays/paused_applier_commits_restored_prepared_without_rows`, `relays/adopted_prepared_loses_rows_in_crash`). Two crashes look like one, and a running applier can miss a start.
-- Replacing the transactions at once. Later commits are then visible while one in doubt is not prepared (`relays/applier_start_rolls_back_intact_prepared`).
-- Proving that there was only one recovery. The time of the state file needs privileges and has a resolution of a second, and the time of the last replayed commit does not tell which start made it.
+- Inferring the number of starts from the time of the statistics' reset, with an exemption for a running applier (`relays/paused_applier_commits_restored_prepared_without_rows`, `relays/adopted_prepared_loses_rows_in_crash`). Two crashes look like one, and a running applier can miss a start.
+- Replacing the transactions after every crash, or before a relay answers. Later commits are then visible while one in doubt is not prepared (`relays/applier_start_rolls_back_intact_prepared`).
+- Replacing each only before its commit. With frequent verdicts every session restarted and nothing was applied, and by then the slot could have released the PREPARE or the publication have changed (`subscriber_crash_stalls_stream_while_verdicts_arrive`, `subscriber_crash_and_old_prepare_lose_slot`, `subscriber_crash_drops_rows_of_prepared_transaction`).
+- The time of the state file, which needs privileges and has a resolution of a second. The time of the last replayed commit, which crash recovery does not set.
 
-**Test.** `TestTransactionThatASecondCrashRestoresCommitsWithItsRows`, `TestSimulationReplacesRestoredTransactions`, "a transaction that the subscriber loses in a crash is prepared again" in `testbed/compat/testdata/prepared_outcomes.txt`, and the scripts. They no longer race with the checkpointer: a directory in the place of a state file makes the checkpoint fail after it has written the others.
+**Test.** `TestTransactionThatASecondCrashRestoresCommitsWithItsRows`, `TestTransactionThatSurvivesOneCrashCommitsUnreplaced`, `TestSimulationReplacesRestoredTransactions`, "a transaction that the subscriber loses in a crash is prepared again" in `testbed/compat/testdata/prepared_outcomes.txt`, and the scripts. They no longer race with the checkpointer: a directory in the place of a state file makes the checkpoint fail after it has written the others.
 
-**Cost.** A manual rollback directly before a crash is undone instead of reported. After a crash or a failover of a PostgreSQL 17 or 18 subscriber, the commits of the transactions that were prepared since its last checkpoint each restart the applier's session, unless their verdicts arrive together. If the slot has given up such a PREPARE at its limit, it is lost. `--force` commits an unproven transaction as it is.
+**Cost.** A manual rollback directly before a crash is undone instead of reported. On PostgreSQL 17 and 18 the applier updates one row five times a second. Intact transactions are briefly unprepared after two starts without an applier, and after one crash if `recovery_prefetch` is off or if a large part of the replayed WAL was written while no applier ran. `--force` commits an unproven transaction as it is.
+
+**Open.** The third kind is no proof if the former primary lost the transaction, recovered, and pruned its rows, all before an applier connected (`failover_after_crash_commits_prepared_without_rows`). The standby shows no trace of that recovery. One version replaced the transactions after every failover, which broke the survival of those in doubt and could lose the slot.

@@ -2,7 +2,6 @@ package apply_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -38,20 +37,25 @@ func crashInCheckpoint(t *testing.T, subscriber *topology.Subscriber) {
 	subscriber.MustExec(t, "ROLLBACK PREPARED 'last'")
 }
 
+// waitForRecordedCheckpoint waits until the row of pgfanout.checkpoints meets condition, on a server that needs that row.
+func waitForRecordedCheckpoint(t *testing.T, subscriber *topology.Subscriber, condition string) {
+	t.Helper()
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
+		if subscriber.Server.Version >= 17 && subscriber.MustQueryText(t, "SELECT EXISTS (SELECT FROM pgfanout.checkpoints WHERE "+condition+")") != "true" {
+			return fmt.Errorf("pgfanout.checkpoints has no row with %s", condition)
+		}
+		return nil
+	}))
+}
+
 func TestTransactionThatASecondCrashRestoresCommitsWithItsRows(t *testing.T) {
 	top, subscriber := start(t, "CREATE TABLE payment (id int PRIMARY KEY)", "")
 	top.Publisher.MustExec(t, getPaymentSQL(1))
 	subscriber.RequirePreparedGIDs(t, "1")
 	subscriber.MustExec(t, "CHECKPOINT")
-	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
-		if subscriber.Server.Version >= 17 && subscriber.MustQueryText(t, `SELECT EXISTS (SELECT FROM pgfanout.checkpoints, pg_prepared_xacts
-			WHERE next_xid > transaction::text::int8)`) != "true" {
-			return errors.New("pgfanout.checkpoints lacks the checkpoint")
-		}
-		return nil
-	}))
+	waitForRecordedCheckpoint(t, subscriber, "next_xid > (SELECT transaction::text::int8 FROM pg_prepared_xacts)")
 	checkpointedXID := subscriber.MustQueryText(t, "SELECT transaction FROM pg_prepared_xacts")
-	for id := 2; id <= 5; id++ {
+	for id := 2; id <= 4; id++ {
 		top.Publisher.MustExec(t, getPaymentSQL(id))
 	}
 	top.RequireConverged(t)
@@ -60,28 +64,32 @@ func TestTransactionThatASecondCrashRestoresCommitsWithItsRows(t *testing.T) {
 	subscriber.MustExec(t, "TABLE payment") // marks the rows of the lost transactions as aborted
 	subscriber.MustExec(t, "CHECKPOINT")
 	crashSubscriber(t, subscriber)
-	const xidsSQL = "SELECT array_agg(transaction ORDER BY gid) FROM pg_prepared_xacts WHERE gid IN ('4', '5')"
-	inDoubtXIDs := subscriber.MustQueryText(t, xidsSQL)
-
 	for id := 1; id <= 3; id++ {
 		top.Publisher.MustExec(t, fmt.Sprintf("COMMIT PREPARED '%d'", id))
 	}
-	topology.RequireNoError(t, subscriber.Applier.Start())
-	top.RequireConverged(t)
-	requireText(t, subscriber.Database, "SELECT xmin FROM payment WHERE id = 1", checkpointedXID)
-	requireText(t, subscriber.Database, xidsSQL, inDoubtXIDs)
-
 	top.Publisher.MustExec(t, "ROLLBACK PREPARED '4'")
-	top.RequireConverged(t)
-	subscriber.Applier.Kill()
-	top.Publisher.MustExec(t, "COMMIT PREPARED '5'")
 	topology.RequireNoError(t, top.WaitUntilDecoded(t.Context()))
 	if subscriber.Server.Version >= 17 {
-		if result, err := top.RunCommand(t.Context(), "drop", "copy"); err != nil || !strings.Contains(result.Stderr, `"5" may have lost its rows`) {
+		if result, err := top.RunCommand(t.Context(), "drop", "copy"); err != nil || !strings.Contains(result.Stderr, `"2" may have lost its rows`) {
 			t.Fatalf("drop: expected a refusal, actual %+v, %v", result, err)
 		}
 	}
 	topology.RequireNoError(t, subscriber.Applier.Start())
 	top.RequireConverged(t)
 	subscriber.RequirePreparedGIDs(t)
+	requireText(t, subscriber.Database, "SELECT xmin FROM payment WHERE id = 1", checkpointedXID)
+}
+
+func TestTransactionThatSurvivesOneCrashCommitsUnreplaced(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE payment (id int PRIMARY KEY)", "")
+	top.Publisher.MustExec(t, getPaymentSQL(1))
+	subscriber.RequirePreparedGIDs(t, "1")
+	xid := subscriber.MustQueryText(t, "SELECT transaction FROM pg_prepared_xacts")
+	waitForRecordedCheckpoint(t, subscriber, "pg_current_wal_flush_lsn() - wal_lsn BETWEEN 1 AND 1024")
+	subscriber.Applier.Kill()
+	crashSubscriber(t, subscriber)
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	top.Publisher.MustExec(t, "COMMIT PREPARED '1'")
+	top.RequireConverged(t)
+	requireText(t, subscriber.Database, "SELECT xmin FROM payment", xid)
 }

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	confirmInterval    = 200 * time.Millisecond
-	tableCheckInterval = time.Second
+	confirmInterval             = 200 * time.Millisecond
+	tableCheckInterval          = time.Second
+	maxCheckpointRecordInterval = 5 * time.Second
 	// partitionTimeout is how long the subscriber's machine may be unreachable before the session ends.
 	partitionTimeout = 4 * time.Second
 	// stallTimeout is how long the subscriber may give no answer while none of the applier's backends works.
@@ -72,10 +73,12 @@ type monitor struct {
 	cleanups <-chan order.Cleanup
 	restarts *restartHistory
 
-	conn              *pgx.Conn
-	nextTableCheck    time.Time
-	lastResponseCount int64
-	idleCheckCount    int
+	conn                 *pgx.Conn
+	nextTableCheck       time.Time
+	nextCheckpointRecord time.Time
+	recordedLSN          pg.LSN // the applied position at the last recordCheckpoint
+	lastResponseCount    int64
+	idleCheckCount       int
 }
 
 func (m *monitor) runQueries(run func(context.Context) error) error {
@@ -85,6 +88,9 @@ func (m *monitor) runQueries(run func(context.Context) error) error {
 }
 
 func (m *monitor) checkAll(ctx context.Context) error {
+	if err := m.recordCheckpoint(ctx); err != nil {
+		return err
+	}
 	if err := m.confirmProgress(ctx); err != nil {
 		return err
 	}
@@ -104,9 +110,6 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		if err := m.activity.checkXminAge(ctx, m.conn); err != nil {
 			return err
 		}
-		if err := m.store.ID.RecordCheckpoint(ctx, m.conn); err != nil {
-			return err
-		}
 		// A model that is outdated can still refer to one.
 		if !hasChanged && !m.progress.isCopying() {
 			if err := store.DropUnusedExecutors(ctx, m.conn); err != nil {
@@ -119,6 +122,19 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		return err
 	}
 	return m.checkStall(ctx)
+}
+
+// recordCheckpoint runs less often once its row has many versions, which an old transaction keeps from being pruned.
+func (m *monitor) recordCheckpoint(ctx context.Context) error {
+	start := time.Now()
+	if start.Before(m.nextCheckpointRecord) {
+		return nil
+	}
+	appliedLSN := m.progress.getAppliedLSN()
+	err := m.store.ID.RecordCheckpoint(ctx, m.conn, appliedLSN != m.recordedLSN)
+	m.recordedLSN = appliedLSN
+	m.nextCheckpointRecord = time.Now().Add(min(20*time.Since(start), maxCheckpointRecordInterval))
+	return err
 }
 
 // confirmProgress makes the applied position durable, and proves that the session has not been fenced.

@@ -82,6 +82,9 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	if err == nil && crashState.MayHaveLostPrepares {
 		err = subscriberStore.RecordCrash(ctx)
 	}
+	if err == nil {
+		err = subscriberStore.ID.RecordCheckpoint(ctx, subscriberStore.Conn, true)
+	}
 	if err != nil {
 		return nil, err
 	}

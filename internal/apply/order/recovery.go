@@ -89,6 +89,9 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	if err = s.rollBackPrepares(append(releasedLSNs, s.table.listLSNs(isInterrupted)...), released); err != nil {
 		return nil, err
 	}
+	if s.unprovenLSNs, err = options.Store.ListUnproven(ctx); err != nil {
+		return nil, err
+	}
 	memory.hasStopped = false
 	memory.blockingLSNs = nil
 	memory.recoveredSequence = s.sequence
@@ -137,36 +140,12 @@ func (s *Sequencer) loadActualStates(ctx context.Context, own map[pg.LSN]OwnTran
 	}
 	s.table.addOwnTransactions(own)
 	adoptions, err := s.options.Store.ListAdopted(ctx)
-	if err != nil {
-		return err
-	}
 	for lsn, adoption := range adoptions {
 		t := s.table.getTransaction(lsn)
 		t.adoption = &adoption
 		s.table.setActual(t, adopted)
 	}
-	unprovenLSNs, err := s.options.Store.ListUnproven(ctx)
-	for _, lsn := range unprovenLSNs {
-		s.table.getTransaction(lsn).isUnproven = true
-	}
 	return err
-}
-
-// replaceUnproven ends the session before the commit of an unproven transaction. The next one prepares it again.
-func (s *Sequencer) replaceUnproven(t *transaction) error {
-	s.memory.blockingLSNs = []pg.LSN{t.LSN}
-	return s.requestDuePrepare()
-}
-
-// releaseUnproven lets one restart replace all unproven transactions whose verdicts the relay has, where each of
-// those verdicts would need its own.
-func (s *Sequencer) releaseUnproven() error {
-	lsns := slices.DeleteFunc(slices.Clone(s.session.ResolvedLSNs), func(lsn pg.LSN) bool { return !s.table.getTransaction(lsn).isUnproven })
-	if len(lsns) == 0 || s.settings.IsHeld() {
-		return nil
-	}
-	s.memory.blockingLSNs = lsns
-	return ErrRestart
 }
 
 // ListAdopted returns the adopted transactions that await their verdicts, by prepare LSN.
@@ -201,7 +180,6 @@ func (s *Sequencer) GetRequest() Request {
 		SkippedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.actual == externallyCommitted || t.recorded == skipped }),
 		ContendedLSNs: slices.Sorted(maps.Keys(s.memory.isContended)), MarksAllResolved: s.options.IsCoalescing || s.memory.hasSeenContention(),
 	}
-	request.ContendedLSNs = append(request.ContendedLSNs, s.table.listLSNs(func(t *transaction) bool { return t.isUnproven })...)
 	if lsn := s.options.Skip.LSN; lsn != 0 && s.isOmittedByCopy(s.table.getTransaction(lsn)) {
 		request.SkippedLSNs = append(request.SkippedLSNs, lsn)
 	}

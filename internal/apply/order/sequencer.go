@@ -18,8 +18,8 @@ func (r LSNRange) containsEnd(endLSN pg.LSN) bool { return r.StartLSN < endLSN &
 // prepared transaction whose XID is newer than the last complete checkpoint, if an incomplete one has written its state
 // file. Any later start restores it, without the rows that a query has meanwhile marked as aborted.
 //
-// Nothing on the server tells a restored transaction from an intact one, so each that a crash may have lost is unproven.
-// It stays prepared while it is in doubt, but is rolled back and prepared again before it commits.
+// A transaction is unproven unless Store.ListUnproven has evidence that it was never lost. It is then rolled back and
+// prepared again, as soon as a relay can send it.
 type CrashState struct {
 	MayHaveLostPrepares bool
 	// LostAdoptedLSNs has the adopted transactions that may have been lost.
@@ -85,6 +85,7 @@ type Sequencer struct {
 	announcedVerdicts []Verdict // see releaseBeforeVerdicts
 
 	hasSeenNewEntry bool
+	unprovenLSNs    []pg.LSN // see CrashState
 	aheadLSNs       []pg.LSN // ascending; has the transactions that an earlier session prepared ahead
 	resolvedLSNs    []pg.LSN // ascending; has the contended transactions that this session defers
 	lockedLSN       pg.LSN   // of the last PREPARE that was applied alone and not in doubt
@@ -104,10 +105,11 @@ func (s *Sequencer) Start(session Session) error {
 	if err := s.refuseManualCommits(); err != nil {
 		return err
 	}
-	if err := s.deferContended(); err != nil {
-		return err
+	if len(s.unprovenLSNs) > 0 {
+		s.memory.blockingLSNs = s.unprovenLSNs
+		return ErrRestart
 	}
-	return s.releaseUnproven()
+	return s.deferContended()
 }
 
 // Run applies entries until the first error. Everything before the entry that failed is applied first.
@@ -277,8 +279,6 @@ func (s *Sequencer) startVerdict(t *transaction) error {
 		return s.requestDuePrepare()
 	case t.recorded == skipped:
 		return s.repeatCopies(t)
-	case t.isUnproven && s.header.Kind == entry.CommitPrepared:
-		return s.replaceUnproven(t)
 	case t.actual != adopted:
 		return nil
 	case s.header.XID != t.adoption.PublisherXID:

@@ -16,11 +16,22 @@ const (
 	losesPreparesSQL = "current_setting('server_version_num')::int >= 170000"
 	timelineSQL      = "left(pg_walfile_name(pg_current_wal_lsn()), 8)"
 
-	// crashedXIDsSQL selects the XIDs that a crash since the last RecordCrash may have lost. The recorded checkpoint
-	// is no proof for a server that may have recovered from a backup, and has restarted since.
+	// hasRecoveredOnceSQL proves that the server has accepted no write or hint between the applier's last session and its
+	// last recovery. Either it was a standby until then, or that recovery has replayed more block references, of at least
+	// 8 bytes each, than fit between the recorded wal_lsn and its end. After an earlier recovery, it would have begun
+	// at a later checkpoint record, which has over 100 bytes.
+	hasRecoveredOnceSQL = `pg_last_wal_receive_lsn() IS NOT NULL OR EXISTS (SELECT FROM pgfanout.checkpoints, pg_stat_recovery_prefetch
+		WHERE subscription_id = $1 AND pg_last_wal_replay_lsn() - wal_lsn BETWEEN 0 AND 100 + 8 * (prefetch + hit + skip_init + skip_new + skip_fpw + skip_rep))`
+
+	// crashedXIDsSQL selects the row of pgfanout.unproven_xids for the crashes since the last RecordCrash. The recorded
+	// checkpoint is no proof for a server that may have recovered from a backup, and has restarted since.
 	crashedXIDsSQL = `SELECT coalesce((SELECT next_xid FROM pgfanout.checkpoints WHERE subscription_id = $1 AND pg_last_wal_replay_lsn() IS NOT NULL
-			AND (timeline = ` + timelineSQL + ` OR pg_last_wal_receive_lsn() IS NOT NULL)), 0), ` + sqlconn.NextXIDSQL + `
+			AND timeline = ` + timelineSQL + `), 0), ` + sqlconn.NextXIDSQL + `,
+			ARRAY(SELECT transaction::text::int8 FROM pg_prepared_xacts WHERE ` + hasRecoveredOnceSQL + `)
 		WHERE ` + hasCrashedSQL + ` AND ` + losesPreparesSQL
+
+	// minRecordedWALSize exceeds the WAL that RecordCheckpoint itself writes, so that an idle server stays idle.
+	minRecordedWALSize = 512
 )
 
 // ReadCrashState tells what has happened to the subscriber since the last RecordCrash.
@@ -47,28 +58,34 @@ func (s *Store) recordRecovery(ctx context.Context) error {
 	return err
 }
 
-// RecordCheckpoint exempts the transactions that precede the subscriber's last checkpoint from the effect of later crashes.
-func (id ID) RecordCheckpoint(ctx context.Context, conn *pgx.Conn) error {
+// RecordCheckpoint stores the evidence with which ListUnproven exempts transactions after a later crash. Unless
+// isApplying, it does so only while one is prepared.
+func (id ID) RecordCheckpoint(ctx context.Context, conn *pgx.Conn, isApplying bool) error {
 	var isNeeded bool
-	err := conn.QueryRow(ctx, "SELECT "+losesPreparesSQL+` AND EXISTS (SELECT FROM pg_prepared_xacts)
-		AND has_function_privilege('pg_catalog.pg_control_checkpoint()', 'EXECUTE')`).Scan(&isNeeded)
+	err := conn.QueryRow(ctx, "SELECT "+losesPreparesSQL+` AND current_setting('max_prepared_transactions') <> '0'
+		AND ($1 OR EXISTS (SELECT FROM pg_prepared_xacts)) AND has_function_privilege('pg_catalog.pg_control_checkpoint()', 'EXECUTE')`, isApplying).Scan(&isNeeded)
 	if err != nil || !isNeeded {
 		return err
 	}
-	_, err = conn.Exec(ctx, `INSERT INTO pgfanout.checkpoints
-		SELECT $1, `+timelineSQL+`, (split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8
-		FROM pg_control_checkpoint() WHERE NOT `+hasCrashedSQL+` EXCEPT TABLE pgfanout.checkpoints
-		ON CONFLICT (subscription_id) DO UPDATE SET timeline = excluded.timeline, next_xid = excluded.next_xid`, id)
-	return err
+	batch := &pgx.Batch{}
+	batch.Queue("SELECT set_config('synchronous_commit', 'off', true)") // an earlier row is only weaker evidence
+	batch.Queue(`INSERT INTO pgfanout.checkpoints
+		SELECT $1, `+timelineSQL+`, checkpoint_xid, pg_current_wal_insert_lsn()
+		FROM pg_control_checkpoint() latest, CAST((split_part(latest.next_xid, ':', 1)::int8 << 32) + split_part(latest.next_xid, ':', 2)::int8 AS int8) checkpoint_xid
+		WHERE NOT `+hasCrashedSQL+` AND NOT EXISTS (SELECT FROM pgfanout.checkpoints
+			WHERE subscription_id = $1 AND next_xid = checkpoint_xid AND pg_current_wal_insert_lsn() - wal_lsn BETWEEN 0 AND $2::int4)
+		ON CONFLICT (subscription_id) DO UPDATE SET timeline = excluded.timeline, next_xid = excluded.next_xid, wal_lsn = excluded.wal_lsn`, id, minRecordedWALSize)
+	return conn.SendBatch(ctx, batch).Close()
 }
 
 // ListUnproven returns the own and adopted transactions that are prepared, and that a crash may have lost before.
 // A range that ends in the future is from the dump of another server.
 func (s *Store) ListUnproven(ctx context.Context) (lsns []pg.LSN, err error) {
 	var xids []pg.XID
-	err = s.Conn.QueryRow(ctx, `WITH ranges AS MATERIALIZED (SELECT first_xid, end_xid FROM pgfanout.unproven_xids WHERE subscription_id = $1 UNION `+crashedXIDsSQL+`)
+	err = s.Conn.QueryRow(ctx, `WITH ranges AS MATERIALIZED (
+			SELECT first_xid, end_xid, intact_xids FROM pgfanout.unproven_xids WHERE subscription_id = $1 UNION ALL `+crashedXIDsSQL+`)
 		SELECT ARRAY(SELECT DISTINCT xid FROM pg_prepared_xacts, CAST(transaction::text AS int8) xid, CAST(`+sqlconn.NextXIDSQL+` AS int8) next_xid, ranges
-			WHERE end_xid <= next_xid AND `+sqlconn.FullXIDSQL+` BETWEEN first_xid AND end_xid - 1)`, s.ID).Scan(&xids)
+			WHERE end_xid <= next_xid AND `+sqlconn.FullXIDSQL+` BETWEEN first_xid AND end_xid - 1 AND xid <> ALL (intact_xids))`, s.ID).Scan(&xids)
 	if err != nil || len(xids) == 0 {
 		return nil, err
 	}

@@ -1,15 +1,18 @@
--- The last checkpoint that an applier saw while a transaction was prepared. No crash loses a transaction below next_xid.
+-- The last checkpoint and the end of the WAL that an applier saw. No crash loses a transaction below next_xid.
 CREATE TABLE pgfanout.checkpoints (
     subscription_id bigint PRIMARY KEY,
     timeline        text NOT NULL,
-    next_xid        bigint NOT NULL
+    next_xid        bigint NOT NULL,
+    wal_lsn         pg_lsn NOT NULL
 );
 
 -- Each crash adds the 64-bit XIDs that it may have lost, from first_xid up to but excluding end_xid.
+-- intact_xids has the 32-bit XIDs of the transactions that have certainly survived it.
 CREATE TABLE pgfanout.unproven_xids (
     subscription_id bigint NOT NULL,
     first_xid       bigint NOT NULL,
     end_xid         bigint NOT NULL,
+    intact_xids     bigint[] NOT NULL,
     PRIMARY KEY (subscription_id, first_xid, end_xid)
 );
 
