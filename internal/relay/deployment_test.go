@@ -127,3 +127,15 @@ func TestCheckRequiresAFreeReplicationSlot(t *testing.T) {
 	requireNoError(t, top.Publisher.Server.Restart(t.Context()))
 	top.MustRunCommand(t, "check")
 }
+
+func TestEmptyRelayWaitsForRelayOfItsName(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	other := topology.CreateForTest(t, newItemOptions("copy"))
+	setPublisherDSN(t, other, top.Publisher.GetDSN())
+	requireNoError(t, other.Relays[0].Start())
+	waitForError(t, other.Relays[0], "another relay named relay1")
+	insertItems(t, top.Publisher, 1)
+	top.RequireConverged(t)
+	requireFirstGeneration(t, top, top.Subscribers...)
+}

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"crypto/tls"
 	"net/http"
 	"testing"
 
@@ -18,13 +19,15 @@ func TestLoopbackRelayWithCredentialsRefusesItsOwnUserWithoutOne(t *testing.T) {
 	requireNoError(t, top.Relays[0].Start())
 	requireNoError(t, top.Subscribers[0].Applier.Start())
 	top.RequireConverged(t)
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+top.Relays[0].Address+protocol.PathStatus, nil)
-	requireNoError(t, err)
-	response, err := new(http.Transport).RoundTrip(request)
-	if err == nil {
-		requireNoError(t, response.Body.Close())
-		if response.StatusCode == http.StatusOK {
-			t.Error("expected a refusal of a request without TLS")
+	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
+	for _, scheme := range []string{"http", "https"} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, scheme+"://"+top.Relays[0].Address+protocol.PathStatus, nil)
+		requireNoError(t, err)
+		if response, err := transport.RoundTrip(request); err == nil {
+			requireNoError(t, response.Body.Close())
+			if response.StatusCode == http.StatusOK {
+				t.Errorf("expected a refusal of an %s request without a credential", scheme)
+			}
 		}
 	}
 }

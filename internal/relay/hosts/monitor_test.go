@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher"
 )
@@ -93,5 +95,20 @@ func TestUnobservedStandbyHasTheLowestRedoLSN(t *testing.T) {
 	recordStatus(monitor, 2, publisher.HostStatus{RedoLSN: 30})
 	if actual := monitor.GetStandbyRedoLSN(primary); actual != 20 {
 		t.Errorf("expected 20, actual %d", actual)
+	}
+}
+
+func TestMissingOrReplacedDatabaseOutdatesAnObservation(t *testing.T) {
+	monitor := newTestMonitor(t)
+	primary := recordStatus(monitor, 0, publisher.HostStatus{IsPrimary: true, Timeline: 1})
+	recordStatus(monitor, 1, publisher.HostStatus{})
+	recordStatus(monitor, 2, publisher.HostStatus{})
+	for cause, isOutdated := range map[error]bool{
+		&pgconn.PgError{Code: codeMissingDatabase}: true, refusedHostError{errors.New("another database OID")}: true, errors.New("timeout"): false,
+	} {
+		monitor.watchers[0].err = cause
+		if err := monitor.CheckPrimary(primary); (err != nil) != isOutdated {
+			t.Errorf("after the poll error %q: error %v", cause, err)
+		}
 	}
 }
