@@ -55,6 +55,8 @@ func (p *statusTracker) getReport() protocol.Report {
 		report.State = protocol.StateDisconnected
 	case p.applied.NeedsCopy(), report.Check.HasPendingCopy:
 		p.describeCopy(&report)
+	default:
+		report.Error = p.longStatement
 	}
 	if p.missingRows != nil {
 		report.Check.HasPendingCopy = true

@@ -34,6 +34,12 @@ var errSubscriberSilent = fmt.Errorf("the subscriber has answered no query for m
 const standbyWaitSQL = `SELECT pg_catalog.current_setting('synchronous_standby_names'), ARRAY(
 	SELECT pid || '/' || coalesce(backend_xid::text, '') FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[]) AND wait_event = 'SyncRep')`
 
+// longStatementSQL describes the oldest statement of the backends $1 that has run for minStallWaitDuration, and awaits no other of them.
+var longStatementSQL = fmt.Sprintf(`SELECT coalesce((SELECT pg_catalog.format('process %%s on the subscriber has run one statement for %%ss (wait event: %%s)',
+		pid, extract(epoch FROM pg_catalog.now() - query_start)::int8, coalesce(wait_event, 'none'))
+	FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[]) AND state = 'active' AND query_start < pg_catalog.now() - interval '%d ms'
+		AND wait_event_type IS DISTINCT FROM 'Lock' AND query NOT LIKE '%%pgfanout.await\_%%' ORDER BY query_start LIMIT 1), '')`, minStallWaitDuration.Milliseconds())
+
 // stallWatcher reports why a session that has not failed makes no progress. It opens a connection only
 // during a stall, because all others of the session can be part of it.
 type stallWatcher struct {
@@ -64,25 +70,33 @@ func (w *stallWatcher) watchProgress(ctx context.Context) {
 		if mark := w.progress.getConfirmed(); mark != lastMark {
 			lastMark = mark
 			advancedAt = time.Now()
-			w.progress.setStall(nil)
+			w.progress.setStall(nil, "")
 			w.closeConnection()
 		}
 		if time.Since(advancedAt) < stallReportDelay || w.progress.isIdle(stallReportDelay) {
 			continue
 		}
 		// The session's own connections report an unreachable subscriber.
-		if cause, err := w.readCause(ctx); err != nil {
+		if cause, longStatement, err := w.readStall(ctx); err != nil {
 			w.closeConnection()
 		} else {
-			w.progress.setStall(cause)
+			w.progress.setStall(cause, longStatement)
 		}
 	}
 }
 
-// readCause returns nil if no backend of the session waits for anything else.
-func (w *stallWatcher) readCause(ctx context.Context) (*failure.Error, error) {
+// readStall returns the result of readCause, or else describes a long statement. That can be at work or hang, so it is no failure.
+func (w *stallWatcher) readStall(ctx context.Context) (cause *failure.Error, longStatement string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stallReportDelay)
 	defer cancel()
+	if cause, err = w.readCause(ctx); cause == nil && err == nil {
+		err = sqlconn.QueryAsLogin(ctx, w.conn, longStatementSQL, w.activity.listWriterPIDs(), &longStatement)
+	}
+	return cause, longStatement, err
+}
+
+// readCause returns nil if no backend of the session waits for anything else.
+func (w *stallWatcher) readCause(ctx context.Context) (*failure.Error, error) {
 	if w.conn == nil {
 		conn, err := connectSubscriber(ctx, w.subscription)
 		if err != nil {

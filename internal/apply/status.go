@@ -62,8 +62,9 @@ type statusTracker struct {
 	// subscription at a change, when a later session applies something.
 	problem *problem
 	// recurring outlasts problem until its recurrenceDeadline or the next progress.
-	recurring *problem
-	stall     *problem // set by stallWatcher
+	recurring     *problem
+	stall         *problem // set by stallWatcher
+	longStatement string   // set by stallWatcher
 	// stop is the last problem at a transaction, until the next progress. It outlasts the errors of
 	// sessions that do not reach that transaction, as while an operator's command fences the applier.
 	stop *problem
@@ -116,6 +117,7 @@ func (p *statusTracker) startSession(state *order.State, adopted map[pg.LSN]orde
 	p.info = protocol.StreamInfo{Generation: state.Generation, Encoding: state.Encoding}
 	p.confirmed = p.getMark()
 	p.stall = nil
+	p.longStatement = ""
 	p.checkTimes.checkedAfter = p.checkTimes.checkStartedAfter
 	p.sessionID = protocol.SessionID(rand.Uint64())
 }
@@ -217,10 +219,11 @@ func (p *statusTracker) setError(err error, recurrenceDeadline time.Time) (curre
 	return current, isNew
 }
 
-// setStall records why the session makes no progress, or with nil that it does.
-func (p *statusTracker) setStall(cause *failure.Error) {
+// setStall records why the session makes no progress, or with zero values that it does.
+func (p *statusTracker) setStall(cause *failure.Error, longStatement string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.longStatement = longStatement
 	p.stall = nil
 	if cause != nil {
 		p.stall = newProblem(cause, p.subscription, "")
@@ -261,6 +264,7 @@ func (p *statusTracker) finishCheck(mark progressMark) {
 	p.answeredAt = time.Now()
 	if mark != p.confirmed {
 		p.stall = nil
+		p.longStatement = ""
 	}
 	p.confirmed = mark
 	p.checkTimes.checkedAfter = p.checkTimes.checkStartedAfter

@@ -44,7 +44,7 @@ func TestStopOutlastsFenceOfCommand(t *testing.T) {
 	}
 	startStream()
 	p.setError(&stopError{state: protocol.StateConflict, lsn: 160, isAtEntry: true}, time.Time{})
-	p.setStall(failure.New(failure.CodeLockWait, "the fence is locked"))
+	p.setStall(failure.New(failure.CodeLockWait, "the fence is locked"), "")
 	requireReport(protocol.StateBlocked, 160)
 	p.setError(context.DeadlineExceeded, time.Time{})
 	startStream()

@@ -94,6 +94,9 @@ func (s *Subscription) writeProblem(text *strings.Builder, now time.Time) {
 	if s.State == protocol.StateCopying && s.CopyRestart != "" {
 		fmt.Fprintf(text, "\n%s: %s\n", s.Name, s.CopyRestart)
 	}
+	if s.State == protocol.StateStreaming && s.Error != "" {
+		fmt.Fprintf(text, "\n%s\n", s.DescribeState())
+	}
 	if s.GetHealth() == Healthy || (s.Relay == "" && s.Error == noRelayError) {
 		return
 	}
