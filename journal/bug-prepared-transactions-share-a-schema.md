@@ -8,3 +8,5 @@
 
 **Failed attempt.** Committing the schema before the PREPARE ended the wait. But the stream does not tell whether that transaction created
 the schema, so one remained after a rollback, and the scenario "schema and types change while only prepared tables use them" failed.
+
+**Rejected.** Dropping such a schema after the rollback. Readers would see the schema of every prepared `CREATE SCHEMA` before its commit, whereas the wait is explicit and ends by itself.

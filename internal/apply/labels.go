@@ -4,19 +4,25 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 )
 
 // commitLabels adds enum labels outside the entry's transaction, which could not use them otherwise.
 func (e typeEditor) commitLabels() error {
 	if e.mode == config.SchemaChangesNone {
 		return nil
+	}
+	if err := e.requireLabelOrder(); err != nil {
+		return err
 	}
 	var labels []ddl.MissingLabel
 	generator, err := e.generateStatements(func(g *ddl.Generator) { labels = g.ListMissingLabels(e.changes...) })
@@ -30,6 +36,22 @@ func (e typeEditor) commitLabels() error {
 		}
 	}
 	return err
+}
+
+// requireLabelOrder refuses a new label with which comparisons would have other results than on the publisher.
+func (e typeEditor) requireLabelOrder() error {
+	if err := e.readCatalog(); err != nil {
+		return err
+	}
+	existing, label := e.catalog.FindMisplacedLabel(e.changes...)
+	if existing == nil {
+		return nil
+	}
+	e.schema.isRepairHarmless = true
+	return failure.New(failure.CodeSubscriberSchema, "the publisher has added the label %q to type %s, and the subscriber has it in another position, "+
+		"as after a rolled-back ADD VALUE; rename that, which also changes the subscriber's own rows that have it", label.Name, existing.Name).
+		WithRepairSQL(fmt.Sprintf("ALTER TYPE %s RENAME VALUE %s TO %s", existing.Name.Quote(), pg.QuoteLiteral(label.Name),
+			pg.QuoteLiteral(ddl.FormatSuffixedName(label.Name, "dropped", label.OID))))
 }
 
 // commitLabel rolls back the entry and returns errRestart if an earlier transaction of a Copy entry has created the

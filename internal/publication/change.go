@@ -37,7 +37,9 @@ func (t *Table) describeColumns(table *schema.Table) *schema.SliceTable {
 			}
 			return t.hasColumnList && (len(constraint.Columns) == 0 || slices.ContainsFunc(constraint.Columns, isUnpublished))
 		}),
-		NotNullColumns: slices.DeleteFunc(slices.Clone(definition.NotNullColumns), isUnpublished),
+		NotNullColumns: slices.DeleteFunc(slices.Clone(definition.NotNullColumns), func(number int16) bool {
+			return isUnpublished(number) && !slices.ContainsFunc(generatedColumns, func(generated schema.GeneratedColumn) bool { return generated.Number == number })
+		}),
 		Indexes: slices.DeleteFunc(slices.Clone(definition.Indexes), func(index schema.Index) bool {
 			return slices.ContainsFunc(index.Columns, isUnpublished)
 		}),

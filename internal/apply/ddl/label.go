@@ -77,6 +77,36 @@ func (g *Generator) ListMissingLabels(changes ...*schema.TableChange) (missing [
 	return missing
 }
 
+// FindMisplacedLabel returns a label that changes add, and that its type has already in another position, as after the rollback
+// of the transaction for which it was committed. It returns no type whose earlier labels have an order of their own.
+func (c *Catalog) FindMisplacedLabel(changes ...*schema.TableChange) (misplacedType *Type, misplaced schema.EnumLabel) {
+	for _, change := range changes {
+		visitKeptTypes(change, func(before, after *schema.Type) {
+			existing := c.FindOwnedType(after)
+			if existing == nil || existing.Kind != schema.KindEnum || change.After.Definition == nil || len(before.Labels) == 0 ||
+				len(before.ListRenamedLabels(after)) > 0 {
+				return
+			}
+			isOrdered := func(added string) bool {
+				var indexes []int
+				for _, label := range listLabels(change.After, after) {
+					isEarlier := slices.ContainsFunc(before.Labels, func(earlier schema.EnumLabel) bool { return earlier.Name == label })
+					if index := slices.Index(existing.Labels, label); index >= 0 && (isEarlier || label == added) {
+						indexes = append(indexes, index)
+					}
+				}
+				return slices.IsSorted(indexes)
+			}
+			for _, label := range after.Labels {
+				if !slices.Contains(before.Labels, label) && !isOrdered(label.Name) && isOrdered(before.Labels[0].Name) {
+					misplacedType, misplaced = existing, label
+				}
+			}
+		})
+	}
+	return misplacedType, misplaced
+}
+
 // listMissingLabels returns the labels that the counterpart of t lacks after renames.
 func (c *Catalog) listMissingLabels(version *schema.SliceTable, renames [][2]string, t *schema.Type) (missing []MissingLabel) {
 	existing := c.bindings[t.OID]

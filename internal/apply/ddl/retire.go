@@ -74,6 +74,8 @@ func (g *Generator) followGeneratedColumns(change *schema.TableChange, table *Ta
 		case change.After.Table.FindColumnByNumber(before.Number) >= 0:
 			g.alterColumn(column, "DROP EXPRESSION")
 			g.FormerGeneratedColumns = append(g.FormerGeneratedColumns, column.GetOwnerColumnID())
+		case isRelaxed(change, before.Number):
+			g.dropNotNull(table, column)
 		}
 	}
 	_, pending, _ := table.planGeneratedRenames(change)

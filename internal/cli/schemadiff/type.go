@@ -140,6 +140,12 @@ func (c *comparison) compareTypeDefinition(sqlType string) {
 		}
 		statements = append(statements, statement)
 	}
+	isUnshared := func(label string) bool {
+		return !slices.Contains(actual.Labels, label) || !slices.Contains(expected.Labels, label)
+	}
+	if !slices.Equal(slices.DeleteFunc(slices.Clone(actual.Labels), isUnshared), slices.DeleteFunc(slices.Clone(expected.Labels), isUnshared)) {
+		c.addDifference(false, "enum "+name+" has its labels in another order, which no statement changes; create the type again, and convert its columns")
+	}
 	if actual.Labels = expected.Labels; len(statements) > 0 {
 		c.addDifference(true, "enum "+name+" lacks a label", statements...)
 	}
