@@ -13,6 +13,8 @@
 
 **Test.** The scripts.
 
-**Cost.** Such a table stops until the attribute is dropped on the subscriber too.
+**A needless stop.** That also stopped a table whose key is another column (`final/dropped_attribute_beside_generated_column_blocks`), and any NOT NULL column. The rows of a rewrite now
+get the publisher's final key, so only a column that can pair rows stops: one of either server's key, or any column if the publisher has no key and the subscriber has unpublished columns.
+A scenario of `type_users.txt` shows that.
 
-**Open.** A generated column causes that stop too, needlessly (`final/dropped_attribute_beside_generated_column_blocks`).
+**Cost.** Such a column, or a field inside an array or another composite type, stops until the attribute is dropped on the subscriber too.

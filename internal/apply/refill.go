@@ -145,7 +145,7 @@ func (w *entryWriter) getRowTable(kind entry.MessageKind, id schema.TableID) (*t
 	if staged.lastID == id {
 		return staged.staging, nil
 	}
-	source := removeIdentity(w.tables.getSource(id))
+	source := replaceIdentity(w.tables.getSource(id), staged.change.After.Table)
 	if staged.table != nil && staged.table.Source.ID != source.ID {
 		return w.getTable(id)
 	}
@@ -157,11 +157,16 @@ func (w *entryWriter) getRowTable(kind entry.MessageKind, id schema.TableID) (*t
 	return staged.staging, err
 }
 
-// removeIdentity returns source without a key. While ALTER TABLE rewrites a key, its index does not exist.
-func removeIdentity(source *schema.Table) *schema.Table {
+// replaceIdentity returns source with the key of final, or with none. While ALTER TABLE rewrites a key, its index does not exist.
+func replaceIdentity(source, final *schema.Table) *schema.Table {
 	result := &schema.Table{OID: source.OID, Name: source.Name, Identity: schema.IdentityNone, Columns: slices.Clone(source.Columns)}
-	for index := range result.Columns {
-		result.Columns[index].IsKey = false
+	lacksKeyColumn := slices.ContainsFunc(final.Columns, func(column schema.Column) bool { return column.IsKey && source.FindColumn(column.Name) < 0 })
+	if final.Identity == schema.IdentityKey && !lacksKeyColumn {
+		result.Identity = schema.IdentityKey
+	}
+	for index, column := range result.Columns {
+		finalIndex := final.FindColumn(column.Name)
+		result.Columns[index].IsKey = result.Identity == schema.IdentityKey && finalIndex >= 0 && final.Columns[finalIndex].IsKey
 	}
 	return result.Seal()
 }

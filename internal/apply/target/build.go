@@ -52,7 +52,7 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 		return nil, t.newSchemaError("it has a REPLICA or ALWAYS rule on the subscriber, where only triggers can act on replicated rows")
 	}
 	t.definition = d
-	if err := t.mapColumns(d.columns); err != nil {
+	if err := t.mapColumns(d.columns, d.indexes...); err != nil {
 		return nil, err
 	}
 	t.chooseKey(d.indexes)
@@ -88,7 +88,7 @@ func NewUnloggedFailure(name schema.TableName, memberName string) *failure.Error
 		WithTable(name).WithRepairSQL("ALTER TABLE " + memberName + " SET LOGGED")
 }
 
-func (t tableBuilder) mapColumns(rows []columnRow) error {
+func (t tableBuilder) mapColumns(rows []columnRow, indexes ...indexRow) error {
 	t.canCopy = true
 	for _, source := range t.Source.Columns {
 		index := slices.IndexFunc(rows, func(row columnRow) bool { return row.Name == source.Name })
@@ -97,7 +97,9 @@ func (t tableBuilder) mapColumns(rows []columnRow) error {
 				WithColumn(source.Name).
 				WithRepairSQL("ALTER TABLE " + t.Source.Name.Quote() + " ADD COLUMN " + pg.QuoteIdentifier(source.Name) + " " + source.Type.Name)
 		}
-		rows[index].hasLocalNeighbor = len(rows) > len(t.Source.Columns)
+		// Without the publisher's key, rows keep their unpublished values by the subscriber's, or else by all columns.
+		isLocalKey := rows[index].IsNotNull && slices.ContainsFunc(indexes, func(row indexRow) bool { return row.IsUnique && slices.Contains(row.KeyColumns, source.Name) })
+		rows[index].mayIdentifyRows = source.IsKey || isLocalKey || t.Source.Identity != schema.IdentityKey && len(rows) > len(t.Source.Columns)
 		column, err := mapColumn(&source, &rows[index])
 		if err != nil {
 			return t.newSchemaError("it %v", err).WithColumn(source.Name)

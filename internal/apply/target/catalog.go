@@ -135,7 +135,7 @@ type columnRow struct {
 
 	columnType        *typeNode // of TypeOID
 	isUTF8            bool      // a character of the column is one of UTF-8 on the connection
-	hasLocalNeighbor  bool      // the table has a column that is not published
+	mayIdentifyRows   bool      // a copy or a rewrite may pair rows by its value
 	mayLackCharacters bool      // the server converts text to another encoding
 }
 

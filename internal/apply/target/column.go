@@ -30,9 +30,7 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 	}
 	columnType := new(*row.columnType)
 	columnType.checkedTypes = row.columnType.listCheckedTypes()
-	// Copies and rewrites pair rows by all fields of a key. The descriptor of a rewrite marks no key, so beside
-	// subscriber-only values any column may be one.
-	if !source.IsKey && !row.IsNotNull && !row.hasLocalNeighbor {
+	if !row.mayIdentifyRows { // rows are paired by all fields
 		columnType.retiredFields = findRetiredFields(sourceType, row.columnType)
 	}
 	columnType.mayMergeRanges = hasOwnRangeOrder(sourceType) && sourceType.Kind == columnType.Kind
