@@ -1,0 +1,98 @@
+package relay_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/protocol"
+	"pgfanout/testbed/topology"
+)
+
+var failoverSeed = flag.Uint64("failover-seed", 1, "seed of TestRandomFailoverBesideLaggingRelay")
+
+// The fault campaign writes every slice, so each of its subscribers has an erased transaction. Here only the first one does.
+func TestRandomFailoverBesideLaggingRelay(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(*failoverSeed, 0))
+	options := newItemOptions("erased", "running", "started_before", "started_after")
+	options.Schema += "; CREATE TABLE unpublished (payload text)"
+	options.PublisherSQL += "; CREATE PUBLICATION extras FOR TABLE extra"
+	options.Subscriptions[0].Publications = []string{"items", "extras"}
+	options.RelayCount = 2
+	top := topology.CreateForTest(t, options)
+	standby := startStandby(t, top)
+	requireNoError(t, top.StartDaemons(t.Context()))
+	erased, startedBefore, startedAfter := top.Subscribers[0], top.Subscribers[2], top.Subscribers[3]
+	laggingIndex := random.IntN(2)
+	lagging, current := top.Relays[laggingIndex], top.Relays[1-laggingIndex]
+	writeUnpublished := func() {
+		top.Publisher.MustExec(t, fmt.Sprintf("INSERT INTO unpublished SELECT repeat('x', 1000) FROM generate_series(1, %d)", 1000+random.IntN(3000)))
+	}
+	insertItems(t, top.Publisher, 1+random.IntN(3))
+	top.RequireConverged(t)
+	waitForCheckpoint(t, top, top.Relays...)
+
+	// The lagging relay still reads the slots, and so learns positions that its log lacks.
+	lagging.Kill()
+	top.RequireConverged(t)
+	requireNoError(t, lagging.Start())
+	waitForCheckpoint(t, top, lagging)
+	pauseNewestWALSender(t, top)
+	writeUnpublished()
+	disconnectStandby(t, top, standby)
+	top.Publisher.MustExec(t, "INSERT INTO extra VALUES (1)")
+	writeUnpublished()
+	lsn := markPosition(t, top)
+	for _, subscriber := range top.Subscribers {
+		waitForQuery(t, top.Publisher, "true", fmt.Sprintf("SELECT confirmed_lsn >= '%s' FROM pgfanout.slots WHERE name = '%s'", lsn, subscriber.Name))
+	}
+	for _, subscriber := range []*topology.Subscriber{startedBefore, startedAfter} {
+		requireNoError(t, subscriber.Applier.Stop(t.Context()))
+		waitForStoredPosition(t, top, lagging, subscriber)
+	}
+	erasedLSN := markPosition(t, top)
+	current.Kill()
+	top.Publisher.Server.Kill()
+
+	requireNoError(t, startedBefore.Applier.Start())
+	requireNoError(t, task.Sleep(t.Context(), 2*time.Second+time.Duration(random.IntN(2000))*time.Millisecond))
+	promoteStandby(t, top, standby)
+	waitForStatus(t, lagging, "timeline 2", func(status *protocol.Status) bool { return status.Relay.Timeline == 2 })
+	requireNoError(t, startedAfter.Applier.Start())
+	for markPosition(t, top) <= erasedLSN {
+		insertItems(t, top.Publisher, 1)
+	}
+	if random.IntN(2) == 0 {
+		requireNoError(t, current.Start())
+	}
+	insertItems(t, top.Publisher, 1)
+	top.RequireConverged(t, top.Subscribers[1:]...)
+	requireLost(t, top, erased, "erased")
+}
+
+// pauseNewestWALSender lasts until the publisher is killed.
+func pauseNewestWALSender(t *testing.T, top *topology.Topology) {
+	t.Helper()
+	pid, err := topology.QueryValue[int](t.Context(), top.Publisher.GetDSN(),
+		"SELECT pid FROM pg_stat_replication WHERE application_name <> 'standby' AND state = 'streaming' ORDER BY backend_start DESC LIMIT 1")
+	requireNoError(t, err)
+	requireNoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+}
+
+// waitForStoredPosition returns when relay has read from the publisher's table that the stopped subscriber has confirmed its last position.
+func waitForStoredPosition(t *testing.T, top *topology.Topology, relay *topology.Relay, subscriber *topology.Subscriber) {
+	t.Helper()
+	status, err := top.GetStatus(t.Context())
+	requireNoError(t, err)
+	lsn := status.GetSubscription(subscriber.Name).ConfirmedLSN
+	top.Publisher.MustExec(t, "INSERT INTO unpublished DEFAULT VALUES")
+	waitForStatus(t, relay, "the confirmed position "+lsn.String(), func(status *protocol.Status) bool {
+		return slices.ContainsFunc(status.Slots, func(slot protocol.SlotStatus) bool { return slot.Name == subscriber.Name && slot.ConfirmedLSN >= lsn })
+	})
+}
