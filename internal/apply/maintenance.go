@@ -34,7 +34,7 @@ func StartMaintenance(ctx context.Context, subscription *config.Subscription) (*
 		return nil, err
 	}
 	m := &Maintenance{}
-	m.Store, err = store.Open(ctx, conn, subscription.Name)
+	m.Store, err = openStore(ctx, conn, subscription)
 	if err == nil {
 		err = m.Store.Fence(ctx, 0)
 	}

@@ -150,7 +150,7 @@ func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (*recoveredStat
 	if _, err := conn.Exec(ctx, sqlconn.FormatEventTriggerSuppression(false)); err != nil {
 		return nil, err
 	}
-	subscriberStore, err := store.Open(ctx, conn, s.subscription.Name)
+	subscriberStore, err := openStore(ctx, conn, s.subscription)
 	if err != nil {
 		return nil, err
 	}

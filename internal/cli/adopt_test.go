@@ -161,6 +161,39 @@ func TestAdoptedBackupLosesAPartitionThatWasDroppedMeanwhile(t *testing.T) {
 	}
 }
 
+func TestAdoptedBackupFollowsATruncateOfALoadedPartition(t *testing.T) {
+	t.Parallel()
+	options := newOptions("CREATE TABLE scan (day int PRIMARY KEY) PARTITION BY LIST (day); CREATE TABLE day_1 (LIKE scan)")
+	options.PublisherSQL = "CREATE PUBLICATION everything FOR TABLE scan WITH (publish_via_partition_root); INSERT INTO day_1 VALUES (1)"
+	top := topology.CreateForTest(t, options)
+	top.Publisher.MustExec(t, "ALTER TABLE scan ATTACH PARTITION day_1 FOR VALUES IN (1)")
+	startRelay(t, top)
+	requireCommand(t, top, "adopt replica --lsn "+promoteBaseBackup(t, top), 0)
+	topology.RequireNoError(t, top.Subscribers[0].Applier.Start())
+	top.Publisher.MustExec(t, "TRUNCATE scan")
+	top.RequireConverged(t)
+	waitForValue(t, top.Subscribers[0].Database, "SELECT count(*) FROM scan", "0")
+}
+
+func TestAdoptRefusesToStopTheSubscribersOwnSubscribers(t *testing.T) {
+	t.Parallel()
+	options := newOptions(moveSchema)
+	options.PublisherSQL = "CREATE PUBLICATION everything FOR TABLE item"
+	options.SubscriberOptions.Settings = map[string]string{"wal_level": "logical"}
+	top := topology.CreateForTest(t, options)
+	subscriber := top.Subscribers[0]
+	subscriber.MustExec(t, "CREATE PUBLICATION downstream FOR ALL TABLES")
+	subscriber.MustExec(t, "SELECT pg_create_logical_replication_slot('third', 'pgoutput')")
+	createBuiltInSubscription(t, top, false)
+	startRelay(t, top)
+	const adopt = "adopt replica --from-subscription builtin"
+	requireCommand(t, top, "check", 7, "logical slots third")
+	requireCommand(t, top, adopt, 1, "logical slots third")
+	waitForValue(t, subscriber.Database, schemaCountQuery, "0")
+	subscriber.MustExec(t, "DROP PUBLICATION downstream; CREATE PUBLICATION downstream FOR TABLES IN SCHEMA public")
+	requireCommand(t, top, adopt, 0)
+}
+
 func TestAdoptProtectsOnlyTablesWithLocalRows(t *testing.T) {
 	t.Parallel()
 	for _, state := range []string{"ENABLE", "DISABLE"} {

@@ -47,6 +47,9 @@ func parseConfig(path string, data []byte) (*Config, error) {
 		return nil, describeDecodeError(path, err)
 	}
 	config.applyDefaults()
+	for index := range config.Subscriptions {
+		config.Subscriptions[index].IgnoredLogicalSlots = config.IgnoredLogicalSlots
+	}
 	if source.validateConfig(config); len(source.errors) > 0 {
 		return nil, errors.Join(source.errors...)
 	}

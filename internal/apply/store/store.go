@@ -60,6 +60,11 @@ type Store struct {
 	positionsFile  string // see positionsFileSQL; set by StartSession
 }
 
+// IsInstalled reports whether the database has the tables of any subscription's store.
+func IsInstalled(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	return subscriberSchema.IsInstalled(ctx, conn)
+}
+
 // Find returns the subscription's store, or nil if it has none. It upgrades an existing schema.
 func Find(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 	if err := requireCompleteRestore(ctx, conn); err != nil {

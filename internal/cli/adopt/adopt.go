@@ -269,6 +269,7 @@ func (a *adopter) retireLaterTables(ctx context.Context, tablesAtPosition []sche
 }
 
 // protectRetainedRows records the tables that may have rows which the publisher removed before the adoption.
+// The partitions of any other have only the publisher's rows.
 func (a *adopter) protectRetainedRows(ctx context.Context) (err error) {
 	keepsPartitions := a.BuiltInName != "" && a.Subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep
 	for _, target := range a.targets {
@@ -278,6 +279,9 @@ func (a *adopter) protectRetainedRows(ctx context.Context) (err error) {
 			err = a.Store.RetainRows(ctx, target.Table.Name, "false")
 		} else if a.mayHaveLocalRows(&target) {
 			err = a.Store.ProtectUnverifiedRows(ctx, target.Table.Name)
+		}
+		if err == nil && !a.mayHaveLocalRows(&target) {
+			_, err = a.Store.Conn.Exec(ctx, "SELECT pgfanout.accept_partitions(root) FROM pg_catalog.to_regclass($1) root WHERE root IS NOT NULL", target.Table.Name.Quote())
 		}
 		if err != nil {
 			return err

@@ -54,6 +54,9 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 	if isUsable, err := c.checkStoreOwner(ctx, conn, s); !isUsable {
 		return "", err
 	}
+	if err := apply.CheckDownstreamSlots(ctx, conn, subscription); err != nil {
+		c.addFinding(SeverityError, err.Error(), "")
+	}
 	c.checkSharedCluster(s)
 	c.subscribers = append(c.subscribers, s)
 	if err := errors.Join(c.checkCycle(ctx, conn, s), c.checkSubscriberTables(ctx, conn, s)); err != nil {

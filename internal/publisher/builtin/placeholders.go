@@ -23,16 +23,6 @@ import (
 
 const placeholderComment = "placeholder for built-in replication"
 
-// exposedSlotsQuery selects the slots that may stream a FOR ALL TABLES publication. Only the command of an
-// active slot's WAL sender tells its publications, and only to a role with pg_read_all_stats.
-const exposedSlotsQuery = `
-	SELECT DISTINCT slot_name FROM pg_replication_slots s LEFT JOIN pg_stat_activity a ON a.pid = s.active_pid, pg_publication p,
-		substring(a.query FROM $$publication_names '(".*")'.*\)$$ || '$') names
-	WHERE s.database = current_database() AND s.plugin = 'pgoutput' AND NOT s.temporary AND p.puballtables
-		AND (strpos(names, '"' || replace(replace(p.pubname, '"', '""'), '''', '''''') || '"') = 0) IS NOT TRUE
-		AND (slot_name = ANY ($1)) IS NOT TRUE
-	ORDER BY 1`
-
 // ProtectSubscriptions returns nil if publisher.CreateTables can run without stopping a built-in
 // subscription. It creates placeholders on the subscribers that need them and have a DSN in cfg.
 func ProtectSubscriptions(ctx context.Context, cfg *config.Config, publisherConn *pgx.Conn) error {
@@ -48,7 +38,7 @@ func forEachExposedSubscriber(ctx context.Context, cfg *config.Config, publisher
 	if hasTables, err := publisher.HasTables(ctx, publisherConn); hasTables || err != nil {
 		return err
 	}
-	slots, err := queryTexts(ctx, publisherConn, exposedSlotsQuery, cfg.IgnoredLogicalSlots)
+	slots, err := sqlconn.ListExposedSlots(ctx, publisherConn, cfg.IgnoredLogicalSlots)
 	if err != nil {
 		return err
 	}
@@ -84,14 +74,18 @@ func protectSubscriber(ctx context.Context, subscription *config.Subscription, s
 	if len(used) == 0 {
 		return nil, err
 	}
+	if hasTables, err := publisher.HasTables(ctx, conn); hasTables || err != nil { // it is itself a publisher, or has its placeholders
+		return used, err
+	}
+	if own, err := sqlconn.ListExposedSlots(ctx, conn, subscription.IgnoredLogicalSlots); err != nil {
+		return nil, err
+	} else if len(own) > 0 {
+		return nil, fmt.Errorf("its own logical slots %s may stream a FOR ALL TABLES publication too; give their subscriptions a publication FOR TABLES IN SCHEMA", strings.Join(own, ", "))
+	}
 	return used, protect(ctx, conn)
 }
 
-// createPlaceholders keeps the tables of a subscriber that is itself a publisher.
 func createPlaceholders(ctx context.Context, conn *pgx.Conn) error {
-	if hasTables, err := publisher.HasTables(ctx, conn); hasTables || err != nil {
-		return err
-	}
 	tables, err := publisher.ListTables()
 	if err != nil {
 		return err
