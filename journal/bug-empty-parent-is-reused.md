@@ -8,6 +8,6 @@
 
 **Fix.** One without any partition is renamed too, unless the successor can have the same key.
 
-**Test.** "parent without partitions is not reused for an ordinary table" in `missed_ddl.txt`.
+**Test.** The script. The same statements as a scenario passed without the fix, for a cause that was not found.
 
 **Cost.** None.
