@@ -1,11 +1,12 @@
 package relay_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ func TestRandomFailoverBesideLaggingRelay(t *testing.T) {
 	top.RequireConverged(t)
 	requireNoError(t, lagging.Start())
 	waitForCheckpoint(t, top, lagging)
-	pauseNewestWALSender(t, top)
+	rejectNewestWALSender(t, top)
 	writeUnpublished()
 	disconnectStandby(t, top, standby)
 	top.Publisher.MustExec(t, "INSERT INTO extra VALUES (1)")
@@ -76,13 +77,15 @@ func TestRandomFailoverBesideLaggingRelay(t *testing.T) {
 	requireLost(t, top, erased, "erased")
 }
 
-// pauseNewestWALSender lasts until the publisher is killed.
-func pauseNewestWALSender(t *testing.T, top *topology.Topology) {
+// rejectNewestWALSender ends that connection and refuses new ones of its kind. SQL connections continue.
+func rejectNewestWALSender(t *testing.T, top *topology.Topology) {
 	t.Helper()
-	pid, err := topology.QueryValue[int](t.Context(), top.Publisher.GetDSN(),
-		"SELECT pid FROM pg_stat_replication WHERE application_name <> 'standby' AND state = 'streaming' ORDER BY backend_start DESC LIMIT 1")
-	requireNoError(t, err)
-	requireNoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	path := top.Publisher.MustQueryText(t, "SELECT current_setting('hba_file')")
+	rules, err := os.ReadFile(path)
+	requireNoError(t, errors.Join(err, os.WriteFile(path, append([]byte("host replication all all reject\n"), rules...), 0o600)))
+	reloadTime := top.Publisher.MustQueryText(t, "SELECT now()::text FROM pg_reload_conf()")
+	waitForQuery(t, top.Publisher, "true", "pg_conf_load_time() >= '"+reloadTime+"'")
+	top.Publisher.MustExec(t, "SELECT pg_terminate_backend(pid, 60000) FROM (SELECT pid FROM pg_stat_replication ORDER BY backend_start DESC LIMIT 1) newest")
 }
 
 // waitForStoredPosition returns when relay has read from the publisher's table that the stopped subscriber has confirmed its last position.
