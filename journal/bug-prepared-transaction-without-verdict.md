@@ -13,3 +13,7 @@ remembers it, and its commit then loses every slot explicitly. A first version f
 **Test.** `TestPreparedTransactionEndsWithoutVerdictRecord`.
 
 **Cost.** That entry has no time.
+
+**A remainder,** from a lead of an independent test of histories, by a model: a transaction that was hidden while the relay loaded the catalog, and
+restored later, committed silently without its rows. A COMMIT PREPARED without a known PREPARE is now a Gap entry too
+(`TestCommitOfPrepareThatWasHiddenAtTheFirstStartLosesSlots`, which moves the state file by hand).

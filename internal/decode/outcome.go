@@ -105,7 +105,8 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 		gid = d.transactionEnd.GID
 	}
 	switch {
-	case t.isIncomplete && header.Kind == entry.CommitPrepared:
+	case header.Kind == entry.CommitPrepared && (t.isIncomplete || t.prepareLSN == 0 && d.transactionEnd.Database != 0):
+		// The bootstrap waits for every prepared transaction, so one without a PREPARE was then hidden by a crash.
 		return d.entries.writeGap(*header, change)
 	case t.isIncomplete || (t.prepareLSN == 0 && d.transactionEnd.Database == 0):
 		// No Prepare entry exists. Below wal_level logical, a verdict does not name its database.

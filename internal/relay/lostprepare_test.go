@@ -33,3 +33,19 @@ func TestGIDOfLostPrepareIsReusedAtOnce(t *testing.T) {
 	top.Subscribers[0].RequirePreparedGIDs(t)
 	requireFirstGeneration(t, top, top.Subscribers...)
 }
+
+func TestCommitOfPrepareThatWasHiddenAtTheFirstStartLosesSlots(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newItemOptions("copy"))
+	server := top.Publisher.Server
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1); PREPARE TRANSACTION 'hidden'")
+	requireNoError(t, server.Stop(t.Context()))
+	stateFiles, err := filepath.Glob(filepath.Join(server.DataDirectory, "pg_twophase", "*"))
+	requireNoError(t, err)
+	hiddenPath := filepath.Join(server.DataDirectory, "hidden")
+	requireNoError(t, errors.Join(os.Rename(stateFiles[0], hiddenPath), server.Start(t.Context()), top.StartDaemons(t.Context())))
+	top.RequireConverged(t)
+	requireNoError(t, errors.Join(server.Stop(t.Context()), os.Rename(hiddenPath, stateFiles[0]), server.Start(t.Context())))
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'hidden'")
+	requireContains(t, top.RequireState(t, "copy", "lost").Error, "a crash had hidden it")
+}
