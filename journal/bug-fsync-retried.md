@@ -11,3 +11,7 @@
 **Test:** The script, which needs a thinly provisioned volume.
 
 **Cost:** None.
+
+**The same mistake in the manifest,** from a lead of that test: `Open` synced the valid copy without writing it, which does nothing after a failed
+fsync. It then deleted segments that the older copy on the disk still named, so a power loss before the next write lost the log. It now writes both
+copies (`TestManifestIsWrittenAgainAfterFailedSync`, on a simulated page cache).

@@ -160,11 +160,8 @@ func (l *Log) startTail(lastLSN pg.LSN, current definitions) {
 // recoverManifest makes the given copy of the manifest durable in both copies, and completes the
 // truncation that it may have committed.
 func (l *Log) recoverManifest(copyIndex int, names []string) error {
-	// The valid copy may be only in the page cache, so it is synced before the other is overwritten.
-	if err := l.syncFile(filepath.Join(l.directory, manifestName)); err != nil {
-		return err
-	}
-	if err := writeManifest(l.filesystem, l.directory, &l.synced, 1-copyIndex); err != nil {
+	// The valid copy may be only in the page cache, and after a failed fsync only a new write makes it durable.
+	if err := writeManifest(l.filesystem, l.directory, &l.synced, copyIndex, 1-copyIndex); err != nil {
 		return err
 	}
 	return l.installReplacement(names)
