@@ -100,6 +100,7 @@ func TestRefusedApplierDoesNotStoreDroppedSlot(t *testing.T) {
 	if exitCode, err := subscriber.Applier.Wait(t.Context()); exitCode != 3 {
 		t.Fatalf("exit code of the applier: expected 3, actual %d, error %v", exitCode, err)
 	}
+	top.RequireState(t, subscriber.Name, "lost")
 	if count := top.Publisher.MustQueryText(t, "SELECT count(*) FROM pgfanout.slots"); count != "0" {
 		t.Fatalf("slot count: expected 0, actual %s", count)
 	}
@@ -138,4 +139,29 @@ func TestEmptyRelayWaitsForRelayOfItsName(t *testing.T) {
 	insertItems(t, top.Publisher, 1)
 	top.RequireConverged(t)
 	requireFirstGeneration(t, top, top.Subscribers...)
+}
+
+func TestDatabaseWithoutPositionLosesNoSlot(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions("copy")
+	options.RelayCount = 2
+	top := topology.StartForTest(t, options)
+	subscriber := top.Subscribers[0]
+	waitForCheckpoint(t, top, top.Relays...)
+	stopApplier(t, top, subscriber)
+	subscriber.Keys = topology.Keys{"dsn": subscriber.Server.GetDSN("postgres")}
+	requireNoError(t, errors.Join(top.WriteConfig(), subscriber.Applier.Start()))
+	if exitCode, err := subscriber.Applier.Wait(t.Context()); exitCode != 3 {
+		t.Fatalf("exit code of the applier: expected 3, actual %d, error %v", exitCode, err)
+	}
+	requireContains(t, top.RequireState(t, subscriber.Name, "lost").Error, "has no position")
+	if state := top.Publisher.MustQueryText(t, "SELECT state FROM pgfanout.slots"); state != "active" {
+		t.Fatalf("state of the slot: expected active, actual %s", state)
+	}
+
+	subscriber.Keys = nil
+	insertItems(t, top.Publisher, 1)
+	requireNoError(t, errors.Join(top.WriteConfig(), subscriber.Applier.Start()))
+	top.RequireConverged(t)
+	requireFirstGeneration(t, top, subscriber)
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
@@ -72,7 +73,8 @@ func (r *refusalRegistry) findLossReason(current slot.Slot, now time.Time) strin
 }
 
 // recordRefusal receives the error that ended a stream request, and stores a loss that persists.
-func (a slotAdministrator) recordRefusal(ctx context.Context, name string, cause error) {
+func (a slotAdministrator) recordRefusal(ctx context.Context, request *protocol.StreamRequest, cause error) {
+	name := request.Subscription
 	current := a.slots.GetSlot(name)
 	if unknown, isUnknown := errors.AsType[unknownTimelineError](cause); isUnknown {
 		a.refusals.addRefusal(current, unknown.Error(), true, time.Now())
@@ -82,6 +84,9 @@ func (a slotAdministrator) recordRefusal(ctx context.Context, name string, cause
 		return
 	}
 	a.refusals.addRefusal(current, lost.Reason, false, time.Now())
+	if request.Generation == 0 {
+		return // a database without a position, as under a wrong dsn, shows nothing about the slot's subscriber
+	}
 	// A slot that awaits its copy stays usable, because a slow resync may still reset the subscriber.
 	subscription, err := a.config.findSubscription(name)
 	if err != nil || !current.IsRetainingLog() && current.Generation != 0 || a.refusals.findLossReason(current, time.Now()) == "" {

@@ -159,7 +159,7 @@ func (s *server) handleStream(writer http.ResponseWriter, request *http.Request,
 	}
 	err := protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
 		err := s.serveSubscription(ctx, streamRequest, output)
-		s.administrator.recordRefusal(ctx, streamRequest.Subscription, err)
+		s.administrator.recordRefusal(ctx, &streamRequest, err)
 		return convertLostError(err)
 	})
 	s.streams.logEnd(s.logger, streamRequest.Subscription, err)

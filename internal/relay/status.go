@@ -59,7 +59,7 @@ func (r *relay) getStatus() protocol.Status {
 	slots := slices.Clone(r.slots.ListSlots())
 	for _, subscription := range r.config.getConfig().Subscriptions {
 		if !slices.ContainsFunc(slots, func(current slot.Slot) bool { return current.Name == subscription.Name }) {
-			slots = append(slots, slot.Slot{Name: subscription.Name, Publications: subscription.Publications})
+			slots = append(slots, slot.Slot{Name: subscription.Name})
 		}
 	}
 	slices.SortFunc(slots, func(a, b slot.Slot) int { return cmp.Compare(a.Name, b.Name) })
@@ -73,7 +73,10 @@ func (r *relay) getStatus() protocol.Status {
 }
 
 func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) protocol.SlotStatus {
-	_, configErr := r.config.getConfig().GetSubscription(current.Name)
+	subscription, configErr := r.config.getConfig().GetSubscription(current.Name)
+	if current.Generation == 0 && configErr == nil {
+		current.Publications = subscription.Publications
+	}
 	status := protocol.SlotStatus{
 		Name: current.Name, Generation: protocol.Generation(current.Generation), Publications: current.Publications,
 		IsConfigured: configErr == nil, State: protocol.StateDisconnected,

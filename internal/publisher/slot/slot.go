@@ -94,7 +94,7 @@ func (s Slot) StartCopy(publications []string, oldestActiveLSN pg.LSN, now time.
 	case StateLost:
 		return s, s.CheckGeneration(s.Generation)
 	case StateActive:
-		reason := fmt.Sprintf("the subscriber has no position, but it had confirmed LSN %s", s.ConfirmedLSN)
+		reason := fmt.Sprintf("the subscriber has no position, but it had confirmed LSN %s (if its dsn was wrong or its restore incomplete, correct that and start the applier instead of a resync)", s.ConfirmedLSN)
 		return s, &LostError{Name: s.Name, Reason: reason, LSN: s.ConfirmedLSN}
 	default:
 		return Slot{
