@@ -2,6 +2,7 @@ package sequences
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"pgfanout/testbed/pgserver"
@@ -23,5 +24,26 @@ func TestConcurrentRestartIsNotReverted(t *testing.T) {
 	}
 	if actual := pgserver.MustQueryValue[int](t, client, "SELECT nextval('keys')"); actual != 1000 {
 		t.Errorf("nextval: expected 1000, actual %d", actual)
+	}
+}
+
+func TestConcurrentNextvalIsNotReverted(t *testing.T) {
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	client, follower := server.ConnectForTest(t, "postgres"), server.ConnectForTest(t, "postgres")
+	pgserver.MustExec(t, client, "CREATE SEQUENCE keys; CREATE TABLE item (id int8 PRIMARY KEY)")
+	result := make(chan error, 1)
+	go func() {
+		_, err := client.Exec(t.Context(), "INSERT INTO item SELECT nextval('keys') FROM generate_series(1, 500000)")
+		result <- err
+	}()
+	sequence := Sequence{SQLName: "keys", Increment: 1, MinValue: 1, MaxValue: math.MaxInt64}
+	for len(result) == 0 {
+		value := pgserver.MustQueryValue[int64](t, follower, "SELECT last_value + $1 FROM keys", rand.IntN(1000))
+		if err := sequence.advanceSequence(t.Context(), follower, &value); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := <-result; err != nil {
+		t.Fatal(err)
 	}
 }

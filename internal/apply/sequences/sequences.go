@@ -22,6 +22,9 @@ import (
 	"pgfanout/internal/protocol"
 )
 
+// maxNextvalCount is far more values than other sessions generate between two steps of one statement.
+const maxNextvalCount = 1000
+
 // Sequence is a sequence of the subscriber.
 type Sequence struct {
 	SQLName                       string
@@ -179,13 +182,21 @@ func (s *Sequence) advanceSequence(ctx context.Context, conn *pgx.Conn, value *i
 	if value == nil || *value < s.MinValue || *value > s.MaxValue {
 		return nil
 	}
-	// The first statement takes the lock of setval, so that the second reads the result of any ALTER SEQUENCE.
-	_, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_sequence_last_value(%s);
-		SELECT setval(s.tableoid, least(greatest(last_value + step_count * step, %d), %d)::int8)
-		FROM %s s, CAST(%d AS numeric) step, CAST(((%d)::numeric - last_value) * sign(step) AS numeric) distance, div(distance + abs(step) - 1, abs(step)) step_count
-		WHERE distance > 0 OR distance = 0 AND NOT is_called`, pg.QuoteLiteral(s.SQLName), s.MinValue, s.MaxValue, s.SQLName, s.Increment, *value))
+	// The first statement takes the lock of setval, so that the others read the result of any ALTER SEQUENCE.
+	// That lock admits nextval, and setval would undo the calls that pass value meanwhile, so a near value is reached by nextval.
+	_, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_sequence_last_value(%[1]s); DISCARD SEQUENCES;
+		SELECT FROM generate_series(0, (SELECT step_count::int8 %[2]s AND step_count <= %[3]d AND last_value + step_count * step BETWEEN %[4]d AND %[5]d))
+		WHERE (nextval(%[1]s) - (%[6]d)::numeric) * sign(%[7]d) >= 0 LIMIT 1;
+		SELECT setval(s.tableoid, least(greatest(last_value + step_count * step, %[4]d), %[5]d)::int8) %[2]s`,
+		pg.QuoteLiteral(s.SQLName), s.formatDistanceSQL(*value), maxNextvalCount, s.MinValue, s.MaxValue, *value, s.Increment))
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return fmt.Errorf("%w; run GRANT SELECT, UPDATE ON SEQUENCE %s TO the subscriber's role", err, s.SQLName)
 	}
 	return err
+}
+
+// formatDistanceSQL returns the FROM and WHERE clauses of a query that has a row while the sequence is before value.
+func (s *Sequence) formatDistanceSQL(value int64) string {
+	return fmt.Sprintf(`FROM %s s, CAST(%d AS numeric) step, CAST(((%d)::numeric - last_value) * sign(step) AS numeric) distance, div(distance + abs(step) - 1, abs(step)) step_count
+		WHERE (distance > 0 OR distance = 0 AND NOT is_called)`, s.SQLName, s.Increment, value)
 }
