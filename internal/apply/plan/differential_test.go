@@ -111,6 +111,7 @@ func (s *subscriber) applyTransactions(source *publisher, transactions ...[]chan
 		}
 		// A failure must undo all transactions, so a full batch commits only if its triggers need that.
 		if len(transactions) == 0 || s.table.IsolatedKinds != 0 {
+			s.writer.FinishTransaction()
 			s.writer.Conn.Queue("COMMIT")
 		}
 	}
