@@ -13,4 +13,4 @@ confirmation.
 
 **Test.** Three scenarios of `shared_definitions.txt`.
 
-**Cost.** A new table, `pgfanout.generated_expressions`. A table has no record until its next copy or schema change.
+**Cost.** A new table, `pgfanout.generated_expressions`. A table has no record until its next copy or schema change, or [until it leaves the slice](bug-missing-records-of-earlier-releases.md).

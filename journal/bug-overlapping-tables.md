@@ -25,6 +25,10 @@ parent is routed there.
 **Cost.** The layout is refused, even if the parent is empty; publish only the children instead. Each copy counts its tables twice. The protocol has a
 new request.
 
+**Omitted checks.** A swap needs no count, because the staging table becomes the table, and only an ordinary table is swapped. A trigger may suppress or
+add rows by design, so no count is expected of its table. An overlap that is found at a table's first use instead of the session's start is still found before any
+statement on either table; a scenario of `earlier_records.txt` shows that for a `TRUNCATE`.
+
 **Regression.** An independent test of the fix, by a model, found that a prepared `ATTACH PARTITION` was refused, because the relay's slice at a PREPARE lacks
 its DDL. A root that such an entry changes is now checked after the verdict.
 

@@ -17,7 +17,7 @@ the same effect.
 **Rejected design.** `pg_current_snapshot()` omits subtransactions, and includes the subscription's own prepared transactions. The list comes from
 `pg_locks` instead.
 
-**Limit.** A partition, or a table that returns while the stream is paused, is not protected if it left under 0.2.0.
+**Limit.** A partition, or a table that returns while the stream is paused, was not protected if it left under 0.2.0, until a [later fix](bug-missing-records-of-earlier-releases.md).
 
 **Test.** Scenarios in `testbed/compat/testdata/local_rows.txt`.
 

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 
@@ -33,6 +34,7 @@ type ddlRunner struct {
 	recordPendingCopy func(entry.CopyRequired) error
 	getSettings       func() order.Settings
 	listSliceTables   func() ([]protocol.TableOrigins, error)
+	listTargets       func(context.Context, pg.LSN) (map[schema.TableName]bool, error)
 
 	changes []*schema.TableChange
 	catalog *ddl.Catalog // of changes; nil after a statement
@@ -46,7 +48,7 @@ func newDDLRunner(w *entryWriter, changes ...*schema.TableChange) *ddlRunner {
 	return &ddlRunner{
 		controlConnection: w.controlConnection, outerConnection: w.tables.controlConnection,
 		header: w.header, info: w.info, schema: &w.schema, logger: w.logger, mode: w.schema.subscription.GetSchemaChanges(),
-		discardModels: w.discardModels, recordPendingCopy: w.recordPendingCopy, getSettings: w.sequencer.GetSettings,
+		discardModels: w.discardModels, recordPendingCopy: w.recordPendingCopy, getSettings: w.sequencer.GetSettings, listTargets: w.listTargets,
 		listSliceTables: func() ([]protocol.TableOrigins, error) {
 			return w.relay.getClient().GetOrigins(w.sessionContext, w.subscriptionName)
 		},

@@ -32,6 +32,14 @@ func listGeneratedColumns(version *schema.SliceTable) []schema.GeneratedColumn {
 	return version.Definition.GeneratedColumns
 }
 
+// recordLastExpressions is recordExpressions for a table that leaves the slice. One that was adopted, or copied by an earlier release, has no record yet.
+func (e columnEditor) recordLastExpressions(change *schema.TableChange) error {
+	if !change.StillExists || !e.catalog.Tables[change.Before.Table.Name].Follows(change.GetTableOID()) {
+		return nil
+	}
+	return e.recordExpressions(&schema.TableChange{Before: change.Before, After: change.Before})
+}
+
 // recordExpressions stores which expressions the unpublished generated columns stand for. If the change has no Before
 // that would show a new expression, it refuses one that differs from the last record.
 func (e columnEditor) recordExpressions(change *schema.TableChange) error {

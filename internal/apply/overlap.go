@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
@@ -19,7 +20,7 @@ func (w *entryWriter) requireNoOverlap(names ...schema.TableName) error {
 	var overlaps []store.Overlap
 	err := w.runWithTimeout(func(ctx context.Context) (err error) {
 		if overlaps, err = w.store.ListOverlaps(ctx, names); len(overlaps) > 0 && w.tables.isTarget == nil {
-			err = w.loadTargets(ctx)
+			w.tables.isTarget, err = w.listTargets(ctx, w.header.EndLSN)
 		}
 		return err
 	})
@@ -44,23 +45,23 @@ func (w *entryWriter) isPartitionAttached(overlap store.Overlap) bool {
 	return root != nil && root.change.IsPartitioned && w.schema.tablesByName[overlap.Partition] == nil
 }
 
-// loadTargets sets tableCache.isTarget. The entry precedes the position if it is a PREPARE that the relay sends again.
-func (w *entryWriter) loadTargets(ctx context.Context) error {
+// listTargets returns the tables of the slice at minLSN, or at the position if that is later, as it is for a PREPARE that the relay sends again.
+func (w *entryWriter) listTargets(ctx context.Context, minLSN pg.LSN) (map[schema.TableName]bool, error) {
 	state, _, err := w.tables.store.ReadState(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	names, err := w.relay.getClient().ListTargets(ctx, protocol.TargetsRequest{
-		SlotRequest: protocol.SlotRequest{Subscription: w.subscriptionName}, LSN: max(w.header.EndLSN, state.Position.LSN),
+		SlotRequest: protocol.SlotRequest{Subscription: w.subscriptionName}, LSN: max(minLSN, state.Position.LSN),
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	w.tables.isTarget = make(map[schema.TableName]bool, len(names))
+	isTarget := make(map[schema.TableName]bool, len(names))
 	for _, name := range names {
-		w.tables.isTarget[name.ToSchema()] = true
+		isTarget[name.ToSchema()] = true
 	}
-	return nil
+	return isTarget, nil
 }
 
 // checkChangedTables is requireNoOverlap for the tables whose schema the entry has changed.

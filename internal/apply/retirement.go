@@ -3,6 +3,7 @@ package apply
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 
@@ -33,9 +34,15 @@ func (e tableClaimer) finishRetirements() error {
 	return e.store.RecordRetirementWriters(e.sessionContext)
 }
 
-// checkReturningTables examines the subscription's tables that enter the slice again and await a copy.
+// checkReturningTables examines the subscription's tables that enter the slice again and await a copy. It records what that needs of those that leave.
 func (e tableClaimer) checkReturningTables() error {
+	listEarlierTargets := sync.OnceValues(func() (map[schema.TableName]bool, error) { return e.listTargets(e.sessionContext, 0) })
 	for _, change := range e.changes {
+		if change.After == nil {
+			if err := columnEditor(e).recordLastExpressions(change); err != nil {
+				return err
+			}
+		}
 		if change.Before != nil || change.Rows != schema.RowsCopied || e.getSettings().Generation == 0 {
 			continue
 		}
@@ -45,9 +52,17 @@ func (e tableClaimer) checkReturningTables() error {
 		} else if !table.Follows(change.GetTableOID()) || !table.IsReplicated {
 			continue
 		}
-		if table.Ownership.IsOwned() && e.hasMissedRetirement(change, table) {
+		hasMissed, records := table.Ownership.IsOwned() && e.hasMissedRetirement(change, table), e.store
+		// Release 0.2.0 recorded neither the publisher's OID nor a retirement.
+		if !hasMissed && table.Ownership == (store.Ownership{State: store.ObjectProvided}) {
+			if hasMissed, err = e.wasOutsideSlice(table, listEarlierTargets); err != nil {
+				return err
+			}
+			records = e.outerConnection.store // a Copy entry chooses its guards by the committed records
+		}
+		if hasMissed {
 			table.Ownership = store.Ownership{State: store.ObjectRetired, PublisherOID: change.GetTableOID()}
-			err = e.store.RetireTableAtUnknownTime(e.sessionContext, table.OID, change.GetTableOID())
+			err = records.RetireTableAtUnknownTime(e.sessionContext, table.OID, change.GetTableOID())
 		}
 		if err == nil {
 			err = columnEditor(e).requireNoOverwrittenColumn(change, table)
@@ -68,6 +83,26 @@ func (e tableClaimer) hasMissedRetirement(change *schema.TableChange, table *ddl
 		return slices.ContainsFunc(other.Removals, func(removal schema.Removal) bool { return removal.OID == change.GetTableOID() })
 	})
 	return e.header.Kind != entry.Copy && parent == nil && !wasMember && !change.IsPartitioned && !change.HasNewParent && !table.IsPartition
+}
+
+// wasOutsideSlice reports whether the slice before the entry had neither a table nor one of its ancestors or descendants.
+func (e tableClaimer) wasOutsideSlice(table *ddl.Table, listTargets func() (map[schema.TableName]bool, error)) (bool, error) {
+	isTarget, err := listTargets()
+	if err != nil || isTarget[table.Name] {
+		return false, err
+	}
+	descendants, err := e.readDescendants(table.OID)
+	for name := range isTarget {
+		if _, isDescendant := descendants[name]; isDescendant {
+			return false, err
+		}
+	}
+	for _, ancestorOID := range table.AncestorOIDs {
+		if ancestor, err := tableDetacher(e).readTableByOID(ancestorOID); ancestor == nil || isTarget[ancestor.Name] {
+			return false, err
+		}
+	}
+	return err == nil, err
 }
 
 // requireNoOverwrittenColumn refuses a subscriber-only column with values whose name has become that of a published

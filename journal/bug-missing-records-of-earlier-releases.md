@@ -1,0 +1,21 @@
+# A table without the records of this release returned unchecked
+
+**Found by** a review of the recorded limits of two earlier fixes, by a model.
+
+**Symptom.** A partition, or a table that returned while the stream was paused, lost the subscriber's own rows if it had left the slice under 0.2.0.
+A table that 0.3.0 had copied, or that was adopted, kept its generated expression if `SET EXPRESSION` ran while it was outside the slice.
+
+**Cause.** In both cases a missing record counted as proof that nothing had happened.
+
+**Fix.** For an entering table without an ownership record, the applier asks the relay for the slice at its position. If that has neither the table nor an ancestor
+or descendant, it is retired at an unknown time. A table's expressions are recorded when it leaves the slice.
+
+**Wrong guess.** The first version retired the table inside the Copy entry, whose guards are chosen on another connection.
+
+**Test.** `testbed/compat/testdata/earlier_records.txt`.
+
+**Cost.** One request to the relay for such an entry.
+
+**Open.** `SET EXPRESSION` directly before a `resync` still goes unnoticed if the table has had no copy or schema change since the upgrade or adoption
+(`resync_after_upgrade_keeps_generated_expression`). The former expression is then stored nowhere, and a confirmation would stop the first `resync` of every
+table with a generated column.
