@@ -86,8 +86,8 @@ func (r *refill) newAmbiguityError() *failure.Error {
 		return failure.New(failure.CodeCopyRequired, "it was created and rewritten before the subscriber could commit it, "+
 			"and its rows cannot keep the values of the columns that are no longer published").WithTable(r.previous.Name)
 	}
-	if r.pairing.KeyState == ddl.KeyUnlogged {
-		return failure.New(failure.CodeSubscriberSchema, "its keys may have changed while it was unlogged, and the other published columns do not show "+
+	if r.pairing.KeyState == ddl.KeyUnlogged || r.pairing.KeyState == ddl.KeyUnknown && r.change.Rewrite.WasUnlogged {
+		return failure.New(failure.CodeSubscriberSchema, "its keys may have changed while it was unlogged, and the published columns cannot show "+
 			"to which rows its subscriber-only values belong; repeat any such key changes on the subscriber; then confirm the rows").
 			WithTable(r.previous.Name).WithRepairSQL(r.pairing.ConsentSQL)
 	}

@@ -205,11 +205,11 @@ func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Tabl
 	generator := target.NewCopyGenerator(destination).WithDefaults(history.DefaultColumns, history.DefaultValues)
 	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), destination); {
 	case r.policy.IsInitial && history.IsReplicated && history.HasLocalColumns && !history.HasPairingConsent:
-		return generator.GetResyncCheckSQL(rows, r.policy.StoreID.GetPairingConsentSQL())
+		return generator.GetResyncCheckSQL(r.policy.StoreID.GetPairingConsentSQL())
 	case r.policy.IsRequested(table.source.Name):
-	case history.IsRetired && history.HasLocalColumns && !table.isSuccessor:
+	case (history.IsRetired || table.isRecreated) && history.HasLocalColumns && !table.isSuccessor:
 		return generator.GetReturnCheckSQL()
-	case table.isSuccessor, history.IsRetired, table.isRecreated && history.HasLocalColumns:
+	case table.isSuccessor, history.IsRetired:
 		return generator.GetSuccessionCheckSQL(rows)
 	case r.tracksKeys && history.HasLocalColumns && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
 		return generator.GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)

@@ -35,8 +35,9 @@ type Pairing struct {
 	// RequestSQL gives the next rewrite of the subscriber's table the effect of ConsentSQL.
 	RequestSQL        string
 	keyNumbers        []int16
-	localIndexes      []int // into KeptColumns, for those that the publisher has never had
-	hasUpdates        bool  // rows were updated before the rewrite
+	localIndexes      []int // into KeptColumns, for those whose values need a confirmation
+	wasUnlogged       bool
+	hasUpdates        bool // rows were updated before the rewrite
 	isConfirmed       bool
 	hasDroppedColumns bool // by the rewrite's transaction; they may have told rows apart
 	// The other fields hold, as SQL, the values that both versions of a row have.
@@ -101,6 +102,7 @@ func IdentifyRewrite(messageChanges []*schema.TableChange) (source store.SourceE
 func (t *Table) PlanPairing(change *schema.TableChange, rewrite store.SourceExpression, request store.RewriteRequest) Pairing {
 	key := t.listKeyColumns(change)
 	pairing := Pairing{KeyState: t.getKeyState(change, key), KeptColumns: t.ListKeptColumns(change), hasDroppedColumns: len(change.DroppedColumns) > 0}
+	pairing.wasUnlogged = change.Rewrite.WasUnlogged
 	kept := pairing.KeptColumns[0]
 	pairing.ConsentSQL = store.GetExpressionConsentSQL(kept.OwnerOID, rewrite)
 	pairing.RequestSQL = request.GetRecordSQL(kept.OwnerOID)
@@ -111,8 +113,10 @@ func (t *Table) PlanPairing(change *schema.TableChange, rewrite store.SourceExpr
 			pairing.KeyState = KeyUnchanged
 		}
 	}
+	// Without a USING clause, converting a column to its own type would have no purpose.
+	hasComputedKey := slices.ContainsFunc(key, func(column schema.Column) bool { return isConverted(change, column) && !hasChangedType(change, column) })
 	for index, column := range pairing.KeptColumns {
-		if !t.IsColumnReplicated(column) {
+		if !t.IsColumnReplicated(column) || hasComputedKey {
 			pairing.localIndexes = append(pairing.localIndexes, index)
 		}
 	}
@@ -193,7 +197,7 @@ func (p *Pairing) listComparedValues() (matchValues, groupValues, contentValues 
 
 // listConstantValues returns the values that tell rows apart even if they have exchanged their keys and converted values.
 func (p *Pairing) listConstantValues() []string {
-	if p.keyValues == nil && p.hasUpdates {
+	if p.wasUnlogged || p.keyValues == nil && p.hasUpdates {
 		return nil
 	}
 	return p.unconvertedValues
@@ -245,7 +249,7 @@ func formatDigest(values []string) string {
 // would give other values. It evaluates unpairedSQL if a row with values has vanished while another has appeared, or if
 // the uncertain rows of a group have different values. It evaluates ambiguousSQL if rows with different values have the same
 // listConstantValues. No value shows whether those have moved, and neither does their order, which differs between servers.
-// Retired columns do not count there: without them, the publisher has the same rows whether or not those have exchanged keys.
+// Retired columns count there only if the key is known to have a USING clause, because a plain widening would stop too.
 func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, unpairedSQL, ambiguousSQL string) string {
 	formatInsert := func(names []string, values, source string) string {
 		list := ""
