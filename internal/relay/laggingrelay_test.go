@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/protocol"
 	"pgfanout/testbed/topology"
@@ -54,8 +56,7 @@ func TestRandomFailoverBesideLaggingRelay(t *testing.T) {
 		waitForQuery(t, top.Publisher, "true", fmt.Sprintf("SELECT confirmed_lsn >= '%s' FROM pgfanout.slots WHERE name = '%s'", lsn, subscriber.Name))
 	}
 	for _, subscriber := range []*topology.Subscriber{startedBefore, startedAfter} {
-		requireNoError(t, subscriber.Applier.Stop(t.Context()))
-		waitForStoredPosition(t, top, lagging, subscriber)
+		waitForStoredPosition(t, top, lagging, subscriber, stopAtReportedPosition(t, top, subscriber))
 	}
 	erasedLSN := markPosition(t, top)
 	current.Kill()
@@ -88,12 +89,30 @@ func rejectNewestWALSender(t *testing.T, top *topology.Topology) {
 	top.Publisher.MustExec(t, "SELECT pg_terminate_backend(pid, 60000) FROM (SELECT pid FROM pg_stat_replication ORDER BY backend_start DESC LIMIT 1) newest")
 }
 
-// waitForStoredPosition returns when relay has read from the publisher's table that the stopped subscriber has confirmed its last position.
-func waitForStoredPosition(t *testing.T, top *topology.Topology, relay *topology.Relay, subscriber *topology.Subscriber) {
+// stopAtReportedPosition stops an applier whose stored position is exactly the last one that it has confirmed, and returns that.
+func stopAtReportedPosition(t *testing.T, top *topology.Topology, subscriber *topology.Subscriber) (lsn pg.LSN) {
 	t.Helper()
-	status, err := top.GetStatus(t.Context())
-	requireNoError(t, err)
-	lsn := status.GetSubscription(subscriber.Name).ConfirmedLSN
+	waitUntil(t, func(ctx context.Context) error {
+		if !subscriber.Applier.IsRunning() {
+			requireNoError(t, subscriber.Applier.Start())
+		}
+		requireNoError(t, top.WaitUntilApplied(ctx, subscriber))
+		// A heartbeat is stored at once, and confirmed by a later report.
+		requireNoError(t, task.Sleep(ctx, 500*time.Millisecond))
+		requireNoError(t, subscriber.Applier.Stop(ctx))
+		lsn = readPositionRequest(t, subscriber).Position.LSN
+		status, err := top.GetStatus(ctx)
+		if err == nil && status.GetSubscription(subscriber.Name).ConfirmedLSN != lsn {
+			err = fmt.Errorf("confirmed LSN: expected %s, actual %s", lsn, status.GetSubscription(subscriber.Name).ConfirmedLSN)
+		}
+		return err
+	})
+	return lsn
+}
+
+// waitForStoredPosition returns when relay has read from the publisher's table that the stopped subscriber has confirmed lsn.
+func waitForStoredPosition(t *testing.T, top *topology.Topology, relay *topology.Relay, subscriber *topology.Subscriber, lsn pg.LSN) {
+	t.Helper()
 	top.Publisher.MustExec(t, "INSERT INTO unpublished DEFAULT VALUES")
 	waitForStatus(t, relay, "the confirmed position "+lsn.String(), func(status *protocol.Status) bool {
 		return slices.ContainsFunc(status.Slots, func(slot protocol.SlotStatus) bool { return slot.Name == subscriber.Name && slot.ConfirmedLSN >= lsn })
