@@ -26,3 +26,8 @@ That replaced the search for any domain with such code. The first two scenarios 
 **A stop without a remedy.** An independent test of clients, by a model (`new_table_with_domain_of_application_role_blocks`), found that a new table with such a domain stopped
 without repair SQL, and was rolled back. The SQL now gives the table to the domain's owner, after creating it if necessary. Doing so automatically was rejected: any role that
 can create a type of the publisher's name would receive the table. The last scenario of `ddl_code.txt` runs the SQL.
+
+That test also found repair SQL that failed for a new partition in a new schema (`new_schema_blocks_table_of_ordinary_owner`), and for a table that replaces another
+(`replaced_table_with_domain_gets_failing_repair_sql`). It now creates the schema with a grant, or renames the former table. `ddl_code.txt` has both.
+
+`verify` gave a query the user's `search_path` if an index called a function, even where a less privileged role could create objects in it. It now uses the path of a copy.

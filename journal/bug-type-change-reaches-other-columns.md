@@ -24,4 +24,5 @@ A renamed field now stops like a label (`commands/shared_attribute_rename_blocks
 even if an operator had converted it to the type. Each change of a table now records which enum types the publisher's columns contain, and only that record exempts a column.
 Two scenarios of `type_users.txt` show that. Removing the exemption without a record was rejected: a prepared rename does not list a table that was created after its PREPARE.
 
-**Cost.** A column that left a column list under 0.3.0 has no record, so a rename stops once, with repair SQL.
+The first version stopped at a table that 0.2.0 had created and not retired (`TestPartitionsGetTheirParentAfterUpgrade`). The migration now exempts the columns that an earlier release has
+created, if they have a user-defined type at the upgrade. One that an operator has converted before then stays exempt until its table changes.

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -144,6 +145,17 @@ func (e dependentEditor) requireTrustedTypes(change *schema.TableChange, table *
 	if !isRefusal || refusal.RepairSQL == "" {
 		return err
 	}
+	generator := &ddl.Generator{Catalog: ddl.NewCatalog()}
+	if err = e.outerConnection.runWithTimeout(func(ctx context.Context) error {
+		committed, err := ddl.ReadCatalog(ctx, e.outerConnection.store.Conn, change)
+		if former := committed.Tables[table.Name]; former != nil { // the entry has dropped or renamed it
+			generator.ReleaseName(former)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	creation = append(generator.Statements, creation...)
 	script, _ := errors.AsType[*failure.Error](e.addConstraintsToRepair(refusal.WithRepairSQL(ddl.FormatScript(creation)), change))
 	return refusal.WithRepairSQL(script.RepairSQL + "; " + refusal.RepairSQL + "; " + e.store.ID.GetTableClaimSQL(table.Name, change.GetTableOID()))
 }

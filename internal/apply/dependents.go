@@ -21,6 +21,9 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure && cause.RepairSQL != "" { // the statement has not run
 		return err
 	}
+	if sqlconn.HasErrorCode(err, codeWrongObjectType) {
+		return cmp.Or(e.requireNoTypedTable(), describeRefusal(err, statements))
+	}
 	if !isRefusal(err) || refused.Subject.Relation == 0 || sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return describeRefusal(err, statements)
 	}

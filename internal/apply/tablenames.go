@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -174,7 +175,10 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 	if occupant.Ownership.State == store.ObjectLocal || change.Parent != nil && occupant.Follows(oid) {
 		return nil
 	}
-	if err := tableClaimer(e).requireNoLaterRows(occupant); err != nil || occupant.Follows(oid) && !isNew || e.mode == config.SchemaChangesNone {
+	err := tableClaimer(e).requireNoLaterRows(occupant)
+	if _, isFailure := errors.AsType[*failure.Error](err); isFailure && !occupant.Follows(oid) {
+		return e.newRetiredNameError(occupant)
+	} else if err != nil || occupant.Follows(oid) && !isNew || e.mode == config.SchemaChangesNone {
 		return err
 	}
 	// The rows of an archive leave its name only on an operator's command.
@@ -204,6 +208,15 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 		return e.reuseTable(change, occupant, renamed)
 	}
 	return e.releaseName(occupant)
+}
+
+// newRetiredNameError refuses to take the name of a retired table that the subscriber may be using.
+func (e tableNamer) newRetiredNameError(table *ddl.Table) error {
+	e.schema.isRepairHarmless = true
+	generator := &ddl.Generator{Catalog: ddl.NewCatalog()}
+	generator.ReleaseName(table)
+	return failure.New(failure.CodeSubscriberSchema, "it has rows that were written on the subscriber while it was outside the slice, or were restored since, "+
+		"and the publisher has given its name to another table; empty it or rename it").WithTable(table.Name).WithRepairSQL(ddl.FormatScript(generator.Statements))
 }
 
 // reuseTable prepares a retired table for the rows of change's table. If a copy brings those in place of a rename,

@@ -16,7 +16,6 @@ const (
 	droppedSourceNumber  = -3
 	triggerConsentNumber = -4
 	unlistedSourceNumber = -5
-	sourceEnumNumber     = -6
 )
 
 // GetSourceDropSQL returns the statement that records that a column of one table no longer receives values. The

@@ -51,11 +51,12 @@ func (s *Store) ListTypeUsers(ctx context.Context, typeOID pg.OID) ([]TypeUser, 
 			WITH RECURSIVE ancestors (member) AS (SELECT c.oid UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = member)
 			SELECT FROM ancestors JOIN pgfanout.former_columns f ON f.table_oid = member JOIN pg_attribute a ON (attrelid, a.attnum) = (member, f.attnum)
 			WHERE is_dropped AND a.attname = users.attname)
-		AND NOT EXISTS (SELECT FROM pgfanout.former_columns f JOIN pg_attribute a ON (attrelid, a.attnum) = (c.oid, f.attnum)
-			WHERE f.table_oid = c.oid AND source_attnum = $4 AND source_oid = $1 AND a.attname = users.attname)
+		AND NOT EXISTS (SELECT FROM pgfanout.source_enums e JOIN pg_attribute a ON (attrelid, a.attnum) = (c.oid, e.attnum)
+			WHERE e.table_oid = c.oid AND a.attname = users.attname
+				AND (type_oid = $1 OR type_oid = 0 AND EXISTS (SELECT FROM pgfanout.created_columns k WHERE (k.table_oid, k.attnum) = (c.oid, e.attnum))))
 		AND NOT EXISTS (SELECT FROM pgfanout.former_columns f JOIN pg_attribute a ON (attrelid, a.attnum) = (c.oid, source_oid::int8)
 			WHERE f.table_oid = c.oid AND source_attnum = $3 AND a.attname = users.attname)`,
-		typeOID, s.ID, unlistedSourceNumber, sourceEnumNumber) // CollectRows returns the error
+		typeOID, s.ID, unlistedSourceNumber) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[TypeUser])
 }
 
@@ -69,10 +70,9 @@ func (s *Store) RecordSourceEnums(ctx context.Context, table pg.OID, enums map[i
 			numbers, oids = append(numbers, number), append(oids, oid)
 		}
 	}
-	_, err := s.Conn.Exec(ctx, `WITH expected AS (SELECT * FROM unnest($4::int2[], $5::oid[])),
-		removed AS (DELETE FROM pgfanout.former_columns WHERE table_oid = $1 AND source_attnum = $2 AND attnum = ANY ($3) AND (attnum, source_oid) NOT IN (TABLE expected))
-		INSERT INTO pgfanout.former_columns (table_oid, source_attnum, attnum, source_oid) SELECT $1, $2, * FROM expected
-		EXCEPT SELECT table_oid, source_attnum, attnum, source_oid FROM pgfanout.former_columns WHERE table_oid = $1`,
-		table, sourceEnumNumber, slices.Collect(maps.Keys(enums)), numbers, oids)
+	_, err := s.Conn.Exec(ctx, `WITH expected AS (SELECT * FROM unnest($3::int2[], $4::oid[])),
+		removed AS (DELETE FROM pgfanout.source_enums WHERE table_oid = $1 AND attnum = ANY ($2) AND (attnum, type_oid) NOT IN (TABLE expected))
+		INSERT INTO pgfanout.source_enums SELECT $1, * FROM expected EXCEPT SELECT * FROM pgfanout.source_enums WHERE table_oid = $1`,
+		table, slices.Collect(maps.Keys(enums)), numbers, oids)
 	return err
 }

@@ -114,8 +114,11 @@ func (t tableBuilder) confineToOwner(code []ownerCodeRow) error {
 	return t.chooseRole(d)
 }
 
-// partitionTransferBlock gives the role %[1]s the table %[2]s, and the other partitions of its root that have the same owner.
-const partitionTransferBlock = `BEGIN SET LOCAL search_path = pg_catalog; EXECUTE (SELECT string_agg(format('ALTER TABLE %%s OWNER TO %%I', relid, %[1]s), '; ') ` +
+// partitionTransferBlock gives the role %[1]s the table %[2]s, and the other partitions of its root that have the same owner. If the
+// stop has rolled back that table, it lets the role own tables in the schema %[3]s, which the applier's role %[4]s may have created with it.
+const partitionTransferBlock = `BEGIN SET LOCAL search_path = pg_catalog; IF to_regclass(%[2]s) IS NULL THEN ` +
+	`EXECUTE format('CREATE SCHEMA IF NOT EXISTS %%I AUTHORIZATION %%I; GRANT USAGE, CREATE ON SCHEMA %%1$I TO %%3$I', %[3]s, %[4]s, %[1]s); RETURN; END IF; ` +
+	`EXECUTE (SELECT string_agg(format('ALTER TABLE %%s OWNER TO %%I', relid, %[1]s), '; ') ` +
 	`FROM pg_class t, pg_partition_tree(pg_partition_root(t.oid)) JOIN pg_class c ON c.oid = relid WHERE t.oid = %[2]s::regclass AND c.relowner = t.relowner AND level > 0); END`
 
 // refuseOtherOwners refuses code that would run with more privileges than the role that controls it has. A less privileged
@@ -130,7 +133,8 @@ func (t tableBuilder) refuseOtherOwners(code []ownerCodeRow) error {
 		refusal := failure.New(failure.CodeSubscriberSchema, "writing it calls the function %s for a %s of the less privileged role %s, as whom it is not written; "+
 			"give both the same owner", row.FunctionName, row.ObjectKind, row.OtherOwner).WithTable(t.Source.Name)
 		if row.ObjectKind == "parent" { // its owner already has access to the rows
-			return refusal.WithRepairSQL("DO " + pg.QuoteLiteral(fmt.Sprintf(partitionTransferBlock, pg.QuoteLiteral(row.OtherOwner), pg.QuoteLiteral(t.Source.Name.Quote()))))
+			return refusal.WithRepairSQL("DO " + pg.QuoteLiteral(fmt.Sprintf(partitionTransferBlock, pg.QuoteLiteral(row.OtherOwner), pg.QuoteLiteral(t.Source.Name.Quote()),
+				pg.QuoteLiteral(t.Source.Name.Namespace), pg.QuoteLiteral(t.definition.relation.Role))))
 		}
 		if row.ObjectKind == "type" {
 			return refusal.WithRepairSQL("ALTER TABLE " + t.Source.Name.Quote() + " OWNER TO " + pg.QuoteIdentifier(row.OtherOwner))

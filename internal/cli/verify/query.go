@@ -47,12 +47,10 @@ type comparison struct {
 type side struct {
 	conn        *pgx.Conn
 	confinement publisher.Confinement
-	// hasIndexFunction reports that the planner can inline a function whose body depends on search_path.
-	hasIndexFunction bool
-	source           string // the text after FROM, ending in a WHERE clause
-	columns          []published.Column
-	expressions      []string // for each column, the value that is compared
-	keyIndexes       []int    // into columns
+	source      string // the text after FROM, ending in a WHERE clause
+	columns     []published.Column
+	expressions []string // for each column, the value that is compared
+	keyIndexes  []int    // into columns
 	// exactValues has, by index into columns, the bytea to compare instead of a value whose text omits a difference.
 	exactValues map[int]string
 	// sentColumns has, by index into columns, those that readValues reads in send format. It is nil for the subscriber.
@@ -117,9 +115,6 @@ func (c *comparison) readPublisherTable(ctx context.Context, target *publication
 	if c.publisherSide.confinement, err = publisher.ChooseConfinement(ctx, c.publisher.Conn, c.table.OID); err != nil {
 		return nil, err
 	}
-	if err = c.publisherSide.findIndexFunction(ctx, c.table.OID); err != nil {
-		return nil, err
-	}
 	if c.publisherSide.columns, err = published.ReadPublishedColumns(ctx, c.publisher.Conn, c.table.OID, c.table); err != nil {
 		return nil, fmt.Errorf("publisher: %w", err)
 	}
@@ -142,8 +137,8 @@ func (c *comparison) readSubscriberTable(ctx context.Context) error {
 	if c.subscriberSide.confinement, err = publisher.ChooseConfinement(ctx, c.subscriber, oid); err != nil {
 		return errors.New(strings.ReplaceAll(err.Error(), "on the publisher", "on the subscriber"))
 	}
-	if err = c.subscriberSide.findIndexFunction(ctx, oid); err != nil || c.ReportsKeptRows {
-		return err
+	if c.ReportsKeptRows {
+		return nil
 	}
 	c.subscriberSide.keptCondition, err = c.storeID.ReadKeptCondition(ctx, c.subscriber, oid, source)
 	return err
@@ -190,26 +185,9 @@ func buildPublishedFields(source schema.Column, subscriber published.Column) str
 	return "CASE num_nulls(" + name + ") WHEN 0 THEN ROW(" + strings.Join(fields, ", ") + ") END"
 }
 
-// userSearchPathSQL has the effect of pgfanout.set_user_search_path, which a publisher lacks.
-const userSearchPathSQL = `SELECT set_config('search_path', concat(rtrim(concat('pg_catalog, ', set_config('search_path', NULL, true)), ', '), ', pg_temp'), true)`
-
-func (s *side) findIndexFunction(ctx context.Context, table pg.OID) error {
-	const query = `WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member),
-		objects (classid, objid) AS (SELECT 'pg_class'::regclass::oid, indexrelid FROM tree JOIN pg_index ON indrelid = member
-			UNION ALL SELECT 'pg_class'::regclass, member FROM tree UNION ALL SELECT s.tableoid, s.oid FROM tree JOIN pg_statistic_ext s ON stxrelid = member)
-		SELECT EXISTS (SELECT FROM objects JOIN pg_depend USING (classid, objid) JOIN pg_proc p ON (p.tableoid, p.oid) = (refclassid, refobjid)
-			JOIN pg_language l ON l.oid = prolang WHERE lanname NOT IN ('c', 'internal'))`
-	return s.conn.QueryRow(ctx, query, table).Scan(&s.hasIndexFunction)
-}
-
 // runQuery visits the values of each row, in binary format. The table's owner has code that the query can run, so it is confined.
 func (s *side) runQuery(ctx context.Context, query string, visit func(values [][]byte) error) error {
 	return s.confinement.RunQuery(ctx, s.conn, query, func(query string) error {
-		if s.hasIndexFunction {
-			if _, err := s.conn.Exec(ctx, userSearchPathSQL); err != nil {
-				return err
-			}
-		}
 		rows := s.conn.PgConn().ExecParams(ctx, query, nil, nil, nil, []int16{pgx.BinaryFormatCode})
 		var visitErr error
 		for visitErr == nil && rows.NextRow() {
