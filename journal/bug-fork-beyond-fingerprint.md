@@ -27,7 +27,9 @@ segment in which the fingerprint starts.
 fingerprints, and a bootstrap stores an empty one at its start, which the claim on the publisher proves. Only data of 0.1.0, which stored no
 incarnation either, is followed once by its timeline history.
 
-**Rejected:** Starting fingerprints at checkpoint records too. A segment switch already restarts them, so it would gain little for a new format.
+**Wrong guess:** That the segment switch of a base backup always restarts a fingerprint. It does not if an idle publisher's last commit is in the last MiB
+of its segment, so a failover to the new standby would have lost every slot. A checkpoint record in a later MiB now restarts it too
+(`TestFingerprintStartsInTheSegmentOfTheLastCheckpoint`). A comparison keeps the stored start, so those of earlier releases still match.
 
 **Test:** `TestLogIsFollowedOnlyAsFarAsAFingerprintProves`, `TestFetchReceivesFingerprints`.
 

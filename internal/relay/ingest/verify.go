@@ -36,7 +36,7 @@ func MatchFingerprint(ctx context.Context, primary hosts.Primary, expected wal.F
 		reader.SetTimeline(received.timeline)
 		err := reader.ReadBatch(&batch, received.start, received.data)
 		count := sort.Search(len(batch.Records), func(index int) bool { return batch.Records[index].EndLSN > expected.EndLSN })
-		actual.AddRecords(batch.Records[:count])
+		actual.ExtendOver(batch.Records[:count])
 		if errors.Is(err, wal.ErrInvalid) || received.start+pg.LSN(len(received.data)) >= expected.EndLSN {
 			return actual == expected, nil
 		}
