@@ -33,8 +33,9 @@ var sessionSettings = sqlconn.Settings{
 
 // Host is one server of publisher.dsn.
 type Host struct {
-	dsn    string
-	config *pgx.ConnConfig
+	dsn      string
+	config   *pgx.ConnConfig
+	startups startupLimiter
 }
 
 func parseDSN(dsn string) (*pgx.ConnConfig, error) {
@@ -93,7 +94,15 @@ func (h *Host) reloadConfig() *pgx.ConnConfig {
 
 // Connect opens an SQL connection whose settings override the defaults of this package.
 func (h *Host) Connect(ctx context.Context, overrides sqlconn.Settings) (*pgx.Conn, error) {
-	return pgx.ConnectConfig(ctx, h.buildConfig(overrides))
+	return h.connectWithConfig(ctx, h.buildConfig(overrides))
+}
+
+func (h *Host) connectWithConfig(ctx context.Context, connConfig *pgx.ConnConfig) (conn *pgx.Conn, err error) {
+	err = h.startups.limitAttempt(&connConfig.Config, func() (err error) {
+		conn, err = pgx.ConnectConfig(ctx, connConfig)
+		return err
+	})
+	return conn, err
 }
 
 func (h *Host) buildConfig(overrides sqlconn.Settings) *pgx.ConnConfig {
@@ -105,10 +114,13 @@ func (h *Host) buildConfig(overrides sqlconn.Settings) *pgx.ConnConfig {
 }
 
 // connectForReplication opens a physical replication connection.
-func (h *Host) connectForReplication(ctx context.Context) (*pgconn.PgConn, error) {
+func (h *Host) connectForReplication(ctx context.Context) (conn *pgconn.PgConn, err error) {
 	connConfig := &h.reloadConfig().Config
 	sqlconn.ConfigureReplication(connConfig, sessionSettings)
-	conn, err := pgconn.ConnectConfig(ctx, connConfig)
+	err = h.startups.limitAttempt(connConfig, func() (err error) {
+		conn, err = pgconn.ConnectConfig(ctx, connConfig)
+		return err
+	})
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInvalidAuthorization) {
 		return nil, fmt.Errorf("%w; add a line for the database \"replication\" and this role to the publisher's pg_hba.conf", err)
 	}
