@@ -68,6 +68,13 @@ func (c *checker) checkReadAccess(ctx context.Context, target *publication.Table
 	if err == nil {
 		_, err = publisher.EstimateQueryRows(ctx, c.publisher.Conn, target.Table.OID, query)
 	}
+	if err == nil {
+		// A copy locks the table and reads its ctid, which privileges on columns do not permit.
+		err = pgx.BeginFunc(ctx, c.publisher.Conn, func(tx pgx.Tx) error {
+			_, err := tx.Exec(ctx, "LOCK TABLE ONLY "+target.Table.Name.Quote()+" IN ACCESS SHARE MODE")
+			return err
+		})
+	}
 	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure {
 		c.addEncodedFinding(SeverityError, cause.Describe("NAME"), "")
 		return nil
