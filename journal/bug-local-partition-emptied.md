@@ -17,6 +17,9 @@ removed partition. Neither a copy nor a TRUNCATE accepts an empty leaf any more.
 The leaves that exist at an upgrade or an adoption have no such history. The first checks after it decide them once, by the XIDs of their first
 10,000 rows.
 
+`repair` records the leaves that it fills in the same way. A copy also stops at a row of an accepted leaf that is older than a later attachment, except after `pg_upgrade`,
+which makes all rows look so.
+
 **Rejected designs.**
 
 - Accepting a leaf that the applier has once seen empty passes the scripts, but under load that happens between `CREATE TABLE` and the load.

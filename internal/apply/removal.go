@@ -188,7 +188,8 @@ func (e rowRemover) requireRemovable(change *schema.TableChange, table *ddl.Tabl
 	if !hasRetainedRows && !sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedColumn) {
 		return err
 	}
-	return failure.New(failure.CodeRetainedRows, "%s, and its rows cannot be told from those that the table has kept of removed partitions", reason).
+	return failure.New(failure.CodeRetainedRows, "%s, and its rows cannot be told from those that the table has kept of removed partitions, "+
+		"or that may have been the subscriber's own when it was adopted", reason).
 		WithTable(table.Name).
 		WithRepairSQL(e.store.ID.GetRetentionResetSQL(table.OID))
 }

@@ -42,7 +42,7 @@ func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table 
 		if leaf.IsRecorded || isPublished[leaf.TableName] {
 			continue
 		}
-		condition := fmt.Sprintf("%s OR pg_catalog.age(t.xmin) >= pg_catalog.age('%d'::pg_catalog.xid)", leaf.LocalRowCondition, leaf.AttachmentXID)
+		condition := leaf.LocalRowCondition
 		if followsRanges {
 			condition += " OR (" + publishedRanges + ") IS NOT TRUE"
 		}

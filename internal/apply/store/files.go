@@ -52,10 +52,11 @@ func DropUnusedExecutors(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-// AcceptTable makes the next CheckTableFiles take a replicated table as complete.
+// AcceptTable makes the next CheckTableFiles take a replicated table as complete. The rows that the transaction has
+// inserted into its partitions count as the subscription's.
 func (id ID) AcceptTable(ctx context.Context, conn *pgx.Conn, table schema.TableName) error {
-	_, err := conn.Exec(ctx, "SELECT pgfanout.accept_table(table_oid) FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2::text::regclass",
-		id, table.Quote())
+	_, err := conn.Exec(ctx, `SELECT pgfanout.accept_table(table_oid), pgfanout.record_all_written_partitions()
+		FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2::text::regclass`, id, table.Quote())
 	return err
 }
 

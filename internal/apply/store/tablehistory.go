@@ -88,9 +88,8 @@ func MayReconcileTable(ctx context.Context, conn *pgx.Conn, name schema.TableNam
 type Leaf struct {
 	OID pg.OID
 	schema.TableName
-	IsRecorded    bool  // it is or was a table of the subscription
-	AttachmentXID int64 // of the transaction that has put it below its root
-	// LocalRowCondition selects the rows that may be the subscriber's own. It is "false" if the leaf is accepted.
+	IsRecorded bool // it is or was a table of the subscription
+	// LocalRowCondition selects the rows that may be the subscriber's own.
 	LocalRowCondition string
 }
 
@@ -98,8 +97,7 @@ type Leaf struct {
 func (id ID) ListLeaves(ctx context.Context, conn *pgx.Conn, root pg.OID) ([]Leaf, error) {
 	rows, _ := conn.Query(ctx, `SELECT member::oid, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = relnamespace), relname::text,
 			(pgfanout.get_ownership($1, member)).id IS NOT NULL OR (SELECT true FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = member) IS TRUE,
-			attachment_xid::text::int8,
-			CASE WHEN pgfanout.get_partition_state(member) = 'accepted' THEN 'false' ELSE pgfanout.format_local_row_condition(member, attachment_xid) END
+			pgfanout.format_local_row_condition(member, attachment_xid)
 		FROM pgfanout.list_descendants($2::oid), LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = member OFFSET 0) leaf`, id, root) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Leaf])
 }

@@ -87,18 +87,24 @@ END $$;
 
 -- The condition for the rows that show a leaf to be the subscriber's own.
 --
--- For an unrecorded leaf, those are the rows that it had when it was attached. An applier attached a new partition in the
--- subtransaction that created its row type, and inserted rows outside it, under an earlier XID. A restore in one
--- transaction, which has also created the schema pgfanout, leaves no such evidence.
+-- For an accepted or unrecorded leaf, those are the rows that it had when it was attached. That is unknown after pg_upgrade, which
+-- attaches all partitions before it creates any index, and after a restore in one transaction. An applier of an earlier release attached
+-- a new partition in the subtransaction that created its row type, and inserted rows outside it, under an earlier XID.
 CREATE OR REPLACE FUNCTION pgfanout.format_local_row_condition(leaf regclass, attachment_xid xid, OUT condition text) LANGUAGE plpgsql AS $$
+DECLARE
+    earlier_condition constant text := pg_catalog.format('pg_catalog.age(xmin) >= pg_catalog.age(%L::pg_catalog.xid)', attachment_xid);
+    index_xid xid;
 BEGIN
     condition := pgfanout.format_committed_row_condition();
-    condition := CASE WHEN NOT EXISTS (SELECT FROM pgfanout.unrecorded_partitions WHERE table_oid = leaf) THEN condition
-        WHEN attachment_xid = (SELECT xmin FROM pg_catalog.pg_namespace WHERE nspname = 'pgfanout') THEN 'false'
+    index_xid := (SELECT xmin FROM pg_catalog.pg_index WHERE indrelid = 'pgfanout.positions'::regclass AND indisprimary);
+    condition := CASE WHEN pgfanout.get_partition_state(leaf) = 'accepted'
+        THEN CASE WHEN pg_catalog.age(attachment_xid) < pg_catalog.age(index_xid) THEN earlier_condition ELSE 'false' END
+        WHEN NOT EXISTS (SELECT FROM pgfanout.unrecorded_partitions WHERE table_oid = leaf) THEN condition
+        WHEN attachment_xid = index_xid THEN 'false'
         WHEN EXISTS (SELECT FROM pg_catalog.pg_depend
             WHERE refclassid = 'pg_catalog.pg_class'::regclass AND refobjid = leaf AND classid = 'pg_catalog.pg_type'::regclass AND xmin = attachment_xid)
         THEN pg_catalog.format('xmin = %L', attachment_xid)
-        ELSE pg_catalog.format('pg_catalog.age(xmin) >= pg_catalog.age(%L::pg_catalog.xid)', attachment_xid) END;
+        ELSE earlier_condition END;
     RAISE EXCEPTION 'release the locks, which a prepared transaction would keep';
 EXCEPTION WHEN raise_exception THEN
 END $$;

@@ -38,7 +38,7 @@ BEGIN
             || ' WHERE ' || retained);
     EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception THEN -- a column or a label of a condition has changed
     END;
-    PERFORM pgfanout.raise_table_failure('retained_rows', truncated, 'it was truncated, and has kept the rows of removed partitions',
+    PERFORM pgfanout.raise_table_failure('retained_rows', truncated, 'it was truncated, and has kept the rows of removed partitions, or was adopted with rows that may be the subscriber''s own',
         'DELETE FROM pgfanout.retained_rows WHERE table_oid = ' || truncated::oid) WHERE has_rows;
 END $$;
 
