@@ -42,7 +42,7 @@ func (h *Host) ConnectForCopy(ctx context.Context, database schema.Database) (*p
 		diverter = &largeRowDiverter{source: bufio.NewReaderSize(input, copyBufferSize)}
 		return pgproto3.NewFrontend(diverter, output)
 	}
-	conn, err := pgx.ConnectConfig(ctx, connConfig)
+	conn, err := h.connectWithConfig(ctx, connConfig)
 	if err == nil {
 		conn.PgConn().CustomData()[largeRowDiverterKey] = diverter
 	}
