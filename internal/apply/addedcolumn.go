@@ -140,6 +140,9 @@ func (e columnEditor) checkExistingColumn(change *schema.TableChange, table *ddl
 	if table.IsColumnReplicated(column) || column.IsGenerated {
 		return existing, nil
 	}
+	if isReplicated, err := e.isReplicatedThroughRoot(table, column); err != nil || isReplicated {
+		return existing, err
+	}
 	if slices.Contains(e.schema.formerGeneratedColumns, column.GetOwnerColumnID()) {
 		return existing, nil
 	}
@@ -178,4 +181,13 @@ func (e columnEditor) checkExistingColumn(change *schema.TableChange, table *ddl
 		values = slices.Concat(values, []string{*value})
 	}
 	return existing, e.requireNoLocalValues(table, column.Name, values)
+}
+
+// isReplicatedThroughRoot reports whether the subscription has written a column of a partition as that of the partition's root.
+func (e columnEditor) isReplicatedThroughRoot(table *ddl.Table, column *ddl.Column) (bool, error) {
+	if !table.IsPartition {
+		return false, nil
+	}
+	root, err := e.store.ReadTableRecord(e.sessionContext, column.OwnerOID)
+	return (&ddl.Table{Records: root.Columns}).IsColumnReplicated(&ddl.Column{Number: column.OwnerNumber}), err
 }
