@@ -25,6 +25,6 @@ Any other transaction is *unproven*. It is rolled back and prepared again once a
 
 **Test.** `TestTransactionThatASecondCrashRestoresCommitsWithItsRows`, `TestTransactionThatSurvivesOneCrashCommitsUnreplaced`, `TestSimulationReplacesRestoredTransactions`, "a transaction that the subscriber loses in a crash is prepared again" in `testbed/compat/testdata/prepared_outcomes.txt`, and the scripts. They no longer race with the checkpointer: a directory in the place of a state file makes the checkpoint fail after it has written the others.
 
-**Cost.** A manual rollback directly before a crash is undone instead of reported. On PostgreSQL 17 and 18 the applier updates one row five times a second. Intact transactions are briefly unprepared after two starts without an applier, and after one crash if `recovery_prefetch` is off or if a large part of the replayed WAL was written while no applier ran. `--force` commits an unproven transaction as it is.
+**Cost.** A manual rollback directly before a crash is undone instead of reported. On PostgreSQL 17 and 18 the applier updates one row five times a second while it applies. At first it also did so after every checkpoint of an idle server, which then skipped none. Intact transactions are briefly unprepared after two starts without an applier, and after one crash if `recovery_prefetch` is off or if a large part of the replayed WAL was written while no applier ran. `--force` commits an unproven transaction as it is.
 
 **Open.** The third kind is no proof if the former primary lost the transaction, recovered, and pruned its rows, all before an applier connected (`failover_after_crash_commits_prepared_without_rows`). The standby shows no trace of that recovery. One version replaced the transactions after every failover, which broke the survival of those in doubt and could lose the slot.

@@ -49,7 +49,8 @@ func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn
 		return err
 	}
 	expected := t.latest
-	if !expected.Supersedes(actual) {
+	// A host is no former primary of itself, but a restore can move it to an earlier timeline.
+	if !expected.Supersedes(actual) || expected.Address == actual.Address {
 		if expected, err = t.recordPrimary(ctx, actual); err != nil {
 			return err
 		}

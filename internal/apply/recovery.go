@@ -79,7 +79,7 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 			a.logger.Warn("rolling back prepared transactions whose locks are needed; they are prepared again, unless a copy has their outcome", "count", count)
 		},
 	})
-	if err == nil && crashState.MayHaveLostPrepares {
+	if err == nil {
 		err = subscriberStore.RecordCrash(ctx)
 	}
 	if err == nil {

@@ -83,6 +83,20 @@ func TestApplierLeavesFormerPrimaryOfSubscriber(t *testing.T) {
 	resyncSubscriber(t, top, subscriber)
 }
 
+func TestApplierFollowsRestoreOfPromotedSubscriber(t *testing.T) {
+	t.Parallel()
+	top, subscriber, standby := startWithSubscriberStandby(t)
+	backupPath, err := subscriber.Server.Backup(t.Context(), "earlier")
+	requireNoError(t, err)
+	subscriber.Server.Kill()
+	promoteSubscriber(t, subscriber, standby)
+	insertItems(t, top.Publisher, 1)
+	top.RequireConverged(t)
+	requireNoError(t, standby.Server.Restore(t.Context(), backupPath))
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (-1)")
+	waitForQuery(t, standby, "1001", "SELECT count(*) FROM item")
+}
+
 // The standby lacks the start of the first applier.
 func TestLaterApplierWinsAfterSubscriberFailover(t *testing.T) {
 	t.Parallel()

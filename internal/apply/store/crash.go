@@ -12,7 +12,9 @@ import (
 
 // Each of these takes the subscription's ID as $1. See order.CrashState for the fault that they detect.
 const (
-	hasCrashedSQL    = "($1::int8, 'recovery') NOT IN (TABLE pgfanout.unlogged_markers)"
+	hasCrashedSQL = "($1::int8, 'recovery') NOT IN (TABLE pgfanout.unlogged_markers)"
+	// isRestoredSQL relies on a marker that names the transaction which wrote it. A dump has no prepared transactions.
+	isRestoredSQL    = "EXISTS (SELECT FROM pgfanout.unlogged_markers WHERE subscription_id = $1 AND event LIKE 'xid %' AND event <> 'xid ' || xmin)"
 	losesPreparesSQL = "current_setting('server_version_num')::int >= 170000"
 	timelineSQL      = "left(pg_walfile_name(pg_current_wal_lsn()), 8)"
 
@@ -36,7 +38,7 @@ const (
 
 // ReadCrashState tells what has happened to the subscriber since the last RecordCrash.
 func (s *Store) ReadCrashState(ctx context.Context) (state order.CrashState, err error) {
-	err = s.Conn.QueryRow(ctx, "SELECT "+hasCrashedSQL, s.ID).Scan(&state.MayHaveLostPrepares)
+	err = s.Conn.QueryRow(ctx, "SELECT "+hasCrashedSQL+" OR "+isRestoredSQL, s.ID).Scan(&state.MayHaveLostPrepares)
 	if err == nil && state.MayHaveLostPrepares {
 		state.LostAdoptedLSNs, err = s.listLostAdopted(ctx)
 	}
@@ -54,16 +56,22 @@ func (s *Store) RecordCrash(ctx context.Context) error {
 }
 
 func (s *Store) recordRecovery(ctx context.Context) error {
-	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.unlogged_markers VALUES ($1, 'recovery') ON CONFLICT DO NOTHING", s.ID)
-	return err
+	batch := &pgx.Batch{}
+	batch.Queue("DELETE FROM pgfanout.unlogged_markers WHERE subscription_id = $1 AND event LIKE 'xid %' AND "+isRestoredSQL, s.ID)
+	batch.Queue("INSERT INTO pgfanout.unlogged_markers SELECT $1, 'recovery' WHERE "+hasCrashedSQL, s.ID)
+	batch.Queue(`INSERT INTO pgfanout.unlogged_markers SELECT $1::int8, 'xid ' || pg_current_xact_id()::xid
+		WHERE NOT EXISTS (SELECT FROM pgfanout.unlogged_markers WHERE subscription_id = $1 AND event LIKE 'xid %')`, s.ID)
+	return s.Conn.SendBatch(ctx, batch).Close()
 }
 
 // RecordCheckpoint stores the evidence with which ListUnproven exempts transactions after a later crash. Unless
-// isApplying, it does so only while one is prepared.
+// isApplying, it does so only while the recorded checkpoint does not exempt one that is prepared.
 func (id ID) RecordCheckpoint(ctx context.Context, conn *pgx.Conn, isApplying bool) error {
 	var isNeeded bool
 	err := conn.QueryRow(ctx, "SELECT "+losesPreparesSQL+` AND current_setting('max_prepared_transactions') <> '0'
-		AND ($1 OR EXISTS (SELECT FROM pg_prepared_xacts)) AND has_function_privilege('pg_catalog.pg_control_checkpoint()', 'EXECUTE')`, isApplying).Scan(&isNeeded)
+		AND has_function_privilege('pg_catalog.pg_control_checkpoint()', 'EXECUTE')
+		AND ($2 OR EXISTS (SELECT FROM pg_prepared_xacts, CAST(transaction::text AS int8) xid, pgfanout.checkpoints
+			WHERE subscription_id = $1 AND `+sqlconn.FullXIDSQL+` >= next_xid))`, id, isApplying).Scan(&isNeeded)
 	if err != nil || !isNeeded {
 		return err
 	}

@@ -23,6 +23,7 @@ func TestRecoverRunsAnnouncedVerdict(t *testing.T) {
 	for _, isCommit := range []bool{true, false} {
 		store, err := Open(t.Context(), conn, fmt.Sprint(isCommit))
 		requireNoError(err)
+		requireNoError(store.RecordCrash(t.Context())) // as an applier does before its first PREPARE
 		pgserver.MustExec(t, conn, fmt.Sprintf(`BEGIN; INSERT INTO pgfanout.markers VALUES (%d, %d); SELECT pg_advisory_xact_lock(%d);
 			CREATE TABLE outcome_%t (); PREPARE TRANSACTION 'payment'`, store.ID, prepareLSN, store.ID.getPrepareLockKey(prepareLSN), isCommit))
 		requireNoError(store.InsertRecord(t.Context(), 1, &order.Record{
