@@ -24,8 +24,9 @@ That replaced the search for any domain with such code. The first two scenarios 
 **Limit.** A table with functions still blocks if its owner lacks such a privilege.
 
 **A stop without a remedy.** An independent test of clients, by a model (`new_table_with_domain_of_application_role_blocks`), found that a new table with such a domain stopped
-without repair SQL, and was rolled back. The SQL now gives the table to the domain's owner, after creating it if necessary. Doing so automatically was rejected: any role that
-can create a type of the publisher's name would receive the table. The last scenario of `ddl_code.txt` runs the SQL.
+without repair SQL, and was rolled back. A new table now passes to the domain's owner if that role owns a replicated table and may create tables in the schema,
+since it could then have created the table itself. Any other role would gain the rows merely by creating a type of the publisher's name, and any role would gain those of an existing table that gets such a
+column. Those cases stop, with SQL that gives the table to that role, after creating it if necessary. `ddl_code.txt` has all three.
 
 That test also found repair SQL that failed for a new partition in a new schema (`new_schema_blocks_table_of_ordinary_owner`), and for a table that replaces another
 (`replaced_table_with_domain_gets_failing_repair_sql`). It now creates the schema with a grant, or renames the former table. `ddl_code.txt` has both.

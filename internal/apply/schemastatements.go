@@ -122,6 +122,9 @@ func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 	if err == nil && ignoredErr == nil {
 		e.executedStatements = append(e.executedStatements, statement)
 	}
+	if err == nil && statement.CreatedTable != nil {
+		err = e.transferToTypeOwner(statement.CreatedTable.After.Table)
+	}
 	return err
 }
 

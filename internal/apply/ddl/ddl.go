@@ -44,6 +44,8 @@ type Statement struct {
 	// NewTypes lists, as SQL, the user-defined types that the statement gives columns of AlteredTable. It evaluates their constraints.
 	NewTypes     []string
 	AlteredTable pg.OID
+	// CreatedTable is the change whose table the statement creates, or nil.
+	CreatedTable *schema.TableChange
 	// NeedsNewRows marks a conversion whose USING clause on the publisher may have changed the values.
 	NeedsNewRows bool
 	// IsInternal marks a statement on the subscription's own records, which no script or log shows.

@@ -102,7 +102,7 @@ func (g *Generator) CreateParent(change *schema.TableChange, ancestor *Table, is
 	}
 	if ancestor != nil {
 		g.createNamespace(after.Name.Namespace)
-		g.addStatement("%s", ancestor.formatChildCreation(after.Name, clause))
+		g.addStatement("%s", ancestor.formatChildCreation(after.Name, clause)).CreatedTable = change
 	} else if g.CreateTable(change); isPartitioned {
 		g.Statements[len(g.Statements)-1].SQL += clause
 	}

@@ -51,7 +51,7 @@ func (g *Generator) CreateTable(change *schema.TableChange) {
 	}
 	g.createTypes(change.After, after.Columns...)
 	g.createNamespace(after.Name.Namespace)
-	g.addStatement("CREATE TABLE %s (%s)", after.Name.Quote(), joinFormatted(after.Columns, ", ", formatColumn))
+	g.addStatement("CREATE TABLE %s (%s)", after.Name.Quote(), joinFormatted(after.Columns, ", ", formatColumn)).CreatedTable = change
 	g.Catalog.Types[after.Name] = &Type{Kind: schema.KindPseudo}
 }
 

@@ -147,16 +147,29 @@ func LoadOwner(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Tab
 // LoadOwnerForTypes is LoadOwner for a statement that gives columns of the table the types typeNames, which are SQL. It returns nil
 // unless a less privileged role controls code of those types.
 func LoadOwnerForTypes(ctx context.Context, conn *pgx.Conn, table pg.OID, name schema.TableName, typeNames []string) (*Table, error) {
-	var code []ownerCodeRow
-	err := readCatalog(ctx, conn, func() (err error) {
-		rows, _ := conn.Query(ctx, typeCodeSQL, table, typeNames) // CollectRows returns the error
-		code, err = pgx.CollectRows(rows, pgx.RowToStructByPos[ownerCodeRow])
-		return err
-	})
+	code, err := readTypeCode(ctx, conn, table, typeNames)
 	if code = slices.DeleteFunc(code, func(row ownerCodeRow) bool { return row.IsTrusted }); len(code) == 0 || err != nil {
 		return nil, err
 	}
 	return loadOwner(ctx, conn, name, false, code...)
+}
+
+// FindTypeOwner returns the less privileged role that owns code of typeNames, because of which the table cannot be written, or "".
+func FindTypeOwner(ctx context.Context, conn *pgx.Conn, table pg.OID, typeNames []string) (string, error) {
+	code, err := readTypeCode(ctx, conn, table, typeNames)
+	if index := slices.IndexFunc(code, func(row ownerCodeRow) bool { return row.OtherOwner != "" }); index >= 0 {
+		return code[index].OtherOwner, err
+	}
+	return "", err
+}
+
+func readTypeCode(ctx context.Context, conn *pgx.Conn, table pg.OID, typeNames []string) (code []ownerCodeRow, err error) {
+	err = readCatalog(ctx, conn, func() (err error) {
+		rows, _ := conn.Query(ctx, typeCodeSQL, table, typeNames) // CollectRows returns the error
+		code, err = pgx.CollectRows(rows, pgx.RowToStructByPos[ownerCodeRow])
+		return err
+	})
+	return code, err
 }
 
 func loadOwner(ctx context.Context, conn *pgx.Conn, name schema.TableName, evaluatesDefaults bool, addedCode ...ownerCodeRow) (*Table, error) {
