@@ -16,7 +16,7 @@ or is gone. `resync --table` does nothing without a position, so its repair SQL 
 A value that equals a constant default does not count, because a new row has it too. The fault campaign and the random rounds have columns with other
 defaults, and so run the confirmation.
 
-**Limit.** A `resync` does not stop for retired columns alone. A [later fix](bug-equal-rows-exchange-local-values.md) covers rows that are equal in all published columns.
+**Limit.** A `resync` still pairs rows that are equal in all published columns, and does not stop for retired columns alone.
 
 **Test.** Scenarios in `testbed/compat/testdata/local_rows.txt` and `returning_tables.txt`. Two of the latter expected the automatic pairing, and now
 expect the stop and its remedy.

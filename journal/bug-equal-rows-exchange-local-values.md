@@ -1,4 +1,4 @@
-# Rows that exchanged all published values exchanged their subscriber-only ones
+# Rows that exchanged all published values exchanged their subscriber-only ones (open for `resync`)
 
 **Found by** an independent test of known limits, by a model (`known/unlogged_key_exchange_moves_local_values`). The same case before a `resync`
 was a recorded limit of [an earlier fix](bug-copy-pairs-unrelated-rows.md).
@@ -7,13 +7,17 @@ was a recorded limit of [an earlier fix](bug-copy-pairs-unrelated-rows.md).
 
 **Cause.** Equal published values counted as proof that a row was the same, although its changes were not in the log.
 
-**Fix.** They no longer count. After `SET LOGGED`, rows whose subscriber-only values differ need the confirmation that indistinguishable rows already
-needed, and in a paused stream any such value needs `resync --table`. A `resync` needs its confirmation at any subscriber-only value other than a constant default.
+**Fix.** They no longer count for a table that was unlogged. After `SET LOGGED`, rows whose subscriber-only values differ need the confirmation that indistinguishable rows already
+needed, and in a paused stream any such value needs `resync --table`.
 
 **Rejected.** The physical order of the rewritten rows would show most exchanges, but not all, and every plain UPDATE changes it too.
 
-**Test.** `testbed/compat/testdata/exchanged_rows.txt`. Three scenarios and the random copies expected the automatic pairing of equal rows, and now expect the stop and its remedy.
+**Test.** `testbed/compat/testdata/exchanged_rows.txt`. A scenario of `local_values.txt` expected the automatic pairing of equal rows, and now expects the stop and its remedy.
 
-**Cost.** A table with subscriber-only values needs a confirmation after each `SET LOGGED`, also if rows were only added, and once in each `resync`.
+**Cost.** A table with subscriber-only values needs a confirmation after each `SET LOGGED`, also if rows were only added.
 
-**Limit.** Retired values alone stop neither; see [their record](bug-key-conversion-moves-retired-values.md).
+**Open.** A `resync` still pairs rows that are equal in all published columns (`resync_pairs_equal_rows`). It has no log of their changes, so the only fix is to
+require its confirmation at every subscriber-only value. That was built and undone: it stopped each `resync` of an append-only table with a column for the arrival time,
+and failed the fault campaign.
+
+**Limit.** Retired values alone do not stop; see [their record](bug-key-conversion-moves-retired-values.md).

@@ -39,7 +39,8 @@ type copyRound struct {
 	identity       string
 	partitionNames []string
 	hasSuccessor   bool // the current step has replaced the table, which permits a stop
-	hasResync      bool // the current step has a resync, which stops at subscriber-only values
+	// hasResync reports a resync in the current step, which may stop if the step has also updated or removed rows of the slice.
+	hasResync, hasChangedRows bool
 }
 
 func newCopyRound(seed uint64, options *Options, statistics *Statistics) *copyRound {
@@ -88,16 +89,21 @@ func (r *copyRound) runCase(ctx context.Context, index int) {
 	hasRecurringDDL := drawPercent(r.random, 25)
 	r.createTables(ctx, !hasRecurringDDL && drawPercent(r.random, 50))
 	r.runFirstCopy(ctx, name, hasRecurringDDL)
+	filter := "WHERE (region = 1)"
 	for range copyStepCount {
+		r.hasChangedRows = false
 		r.executeSQL(ctx, r.subscriber.Database, "UPDATE $name SET note = token; DROP TABLE IF EXISTS noted; CREATE TABLE noted AS SELECT token FROM $name")
 		if drawPercent(r.random, 50) {
 			r.runStep("-- kill the applier", func() error { r.subscriber.Applier.Kill(); return nil })
 		}
 		r.changeRows(ctx)
 		if drawPercent(r.random, 40) {
+			r.hasChangedRows = true
 			r.replaceRows(ctx)
 		}
-		filter := chooseItem(r.random, "", "WHERE (region = 1)", "WHERE (region = 2)", "WHERE (region = 1 OR region = 2)", "WHERE (region <> 1)")
+		previousFilter := filter
+		filter = chooseItem(r.random, "", "WHERE (region = 1)", "WHERE (region = 2)", "WHERE (region = 1 OR region = 2)", "WHERE (region <> 1)")
+		r.hasChangedRows = r.hasChangedRows || filter != "" && filter != previousFilter
 		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name SET TABLE $name "+filter)
 		r.changeRows(ctx)
 		if r.hasResync = !r.subscriber.Applier.IsRunning() && drawPercent(r.random, 40); r.hasResync {
@@ -190,6 +196,7 @@ func (r *copyRound) changeRows(ctx context.Context) {
 			"UPDATE $name SET amount = amount + 1"+condition, "UPDATE $name SET id = nextval('unused_id')"+condition, "DELETE FROM $name"+condition,
 			"WITH deleted AS (DELETE FROM $name"+condition+" RETURNING region, id) INSERT INTO $name SELECT *, nextval('unused_id') FROM deleted",
 			"INSERT INTO $name SELECT g % 3, nextval('unused_id'), nextval('unused_id') FROM generate_series(1, 9) g")
+		r.hasChangedRows = r.hasChangedRows || !strings.HasPrefix(sql, "INSERT")
 		r.executeSQL(ctx, r.top.Publisher, sql)
 	}
 }
@@ -220,7 +227,7 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 		case code == failure.CodeSubscriberSchema:
 			r.log = append(r.log, "copy> "+actual.Failure.RepairSQL)
 			repairErr = r.subscriber.Exec(ctx, actual.Failure.RepairSQL)
-		case isUnpaired && r.hasResync, !isUnpaired && code == failure.CodeCopyRequired && r.hasSuccessor:
+		case isUnpaired && r.hasResync && r.hasChangedRows, !isUnpaired && code == failure.CodeCopyRequired && r.hasSuccessor:
 			r.log = append(r.log, "-- delete the subscriber's rows")
 			repairErr = r.subscriber.Exec(ctx, r.replacer.Replace("DELETE FROM $name; DELETE FROM noted"))
 		case code == failure.CodeSlotDefinition && allowsResync:

@@ -37,7 +37,7 @@ var stopCauses = []stopCause{
 	{"keys may have changed while it was unlogged", (*script).hasOwnTables, []string{"SET UNLOGGED"}},
 	{"another table of the publisher has taken its name", (*script).hasDepartedWithValues, nil},
 	{"let them fire for every row", (*script).hasReplicaTrigger, []string{rewritePattern + "|SET LOGGED"}},
-	{resyncFragment, (*script).hasLocalValues, nil},
+	{resyncFragment, (*script).hasLocalValues, []string{"UPDATE |DELETE |TRUNCATE "}},
 }
 
 func (s *script) hasOwnTables(string) bool { return s.hasOwnSubscriberTables }

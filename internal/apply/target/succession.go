@@ -15,37 +15,36 @@ import (
 // GetSuccessionCheckSQL returns a statement that fails unless rows, which no known changes connect with
 // the stored ones, include every stored row that has an unpublished value. It is "" if there is nothing to check.
 func (t CopyGenerator) GetSuccessionCheckSQL(rows string) string {
-	if len(t.unpublishedColumns) == 0 {
-		return ""
-	}
-	cause := failure.New(failure.CodeCopyRequired, "another table of the publisher has taken its name, or it has been unpublished, "+
-		"and its rows differ from those that have values in subscriber-only columns; "+pairingRemedy)
-	return t.ConfineBulkStatement(func(rows ...string) string {
-		return fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s t WHERE %s EXCEPT SELECT %s FROM %s s) missing", t.GetRaiseSQL(cause.WithTable(t.Source.Name)),
-			pg.FormatRowDigest(t.formatAllColumns("t.%[1]s")), t.name, t.formatLocalValueCondition(), pg.FormatRowDigest(t.formatAllColumns("s.%[1]s::%[5]s")), rows[0])
-	}, rows)
+	return t.formatDifferenceCheck(rows, failure.New(failure.CodeCopyRequired, "another table of the publisher has taken its name, or it has been unpublished, "+
+		"and its rows differ from those that have values in subscriber-only columns; "+pairingRemedy))
 }
 
 const pairingRemedy = "delete the subscriber's rows to discard these values, or request a copy, which pairs the rows by their keys"
 
-// GetResyncCheckSQL is GetReturnCheckSQL for a resync of all tables, which an operator confirms with consentSQL.
-func (t CopyGenerator) GetResyncCheckSQL(consentSQL string) string {
-	return t.formatLocalValueRefusal(failure.New(failure.CodeSubscriberSchema, "its rows have values in subscriber-only columns, and a resync "+
+// GetResyncCheckSQL is GetSuccessionCheckSQL for a resync of all tables, which an operator confirms with consentSQL.
+func (t CopyGenerator) GetResyncCheckSQL(rows, consentSQL string) string {
+	return t.formatDifferenceCheck(rows, failure.New(failure.CodeSubscriberSchema, "its rows differ from those that have values in subscriber-only columns, and a resync "+
 		"cannot tell whether their keys were changed or reused; repeat such changes on the subscriber, and then confirm that all tables pair their rows by the present keys").
 		WithRepairSQL(consentSQL))
 }
 
 // GetReturnCheckSQL returns a statement that fails if a table whose key changes are unknown has an unpublished value, or "".
 func (t CopyGenerator) GetReturnCheckSQL() string {
-	return t.formatLocalValueRefusal(failure.New(failure.CodeCopyRequired,
-		"it has been unpublished, so it has no key by which its rows could keep the values of its subscriber-only columns; "+pairingRemedy))
-}
-
-func (t CopyGenerator) formatLocalValueRefusal(cause *failure.Error) string {
 	if len(t.unpublishedColumns) == 0 {
 		return ""
 	}
+	cause := failure.New(failure.CodeCopyRequired, "it has been unpublished, so it has no key by which its rows could keep the values of its subscriber-only columns; "+pairingRemedy)
 	return t.formatRefusal(cause, t.formatLocalValueCondition())
+}
+
+func (t CopyGenerator) formatDifferenceCheck(rows string, cause *failure.Error) string {
+	if len(t.unpublishedColumns) == 0 {
+		return ""
+	}
+	return t.ConfineBulkStatement(func(rows ...string) string {
+		return fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s t WHERE %s EXCEPT SELECT %s FROM %s s) missing", t.GetRaiseSQL(cause.WithTable(t.Source.Name)),
+			pg.FormatRowDigest(t.formatAllColumns("t.%[1]s")), t.name, t.formatLocalValueCondition(), pg.FormatRowDigest(t.formatAllColumns("s.%[1]s::%[5]s")), rows[0])
+	}, rows)
 }
 
 // GetKeyReuseSQL is GetKeyChangeSQL for entry.KeyReused. If the columns are unique on the subscriber, a stored row with
