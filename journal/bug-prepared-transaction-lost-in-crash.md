@@ -21,10 +21,13 @@ Any other transaction is *unproven*. It is rolled back and prepared again once a
 - Inferring the number of starts from the time of the statistics' reset, with an exemption for a running applier (`relays/paused_applier_commits_restored_prepared_without_rows`, `relays/adopted_prepared_loses_rows_in_crash`). Two crashes look like one, and a running applier can miss a start.
 - Replacing the transactions after every crash, or before a relay answers. Later commits are then visible while one in doubt is not prepared (`relays/applier_start_rolls_back_intact_prepared`).
 - Replacing each only before its commit. With frequent verdicts every session restarted and nothing was applied, and by then the slot could have released the PREPARE or the publication have changed (`subscriber_crash_stalls_stream_while_verdicts_arrive`, `subscriber_crash_and_old_prepare_lose_slot`, `subscriber_crash_drops_rows_of_prepared_transaction`).
+- Disregarding the recorded checkpoint on a new timeline, in case the server had recovered from a backup. A cluster manager starts every leader as a standby (`restart_through_standby_mode_loses_slot_with_old_prepare`, `TestCheckpointedTransactionSurvivesStartAsStandby`).
 - The time of the state file, which needs privileges and has a resolution of a second. The time of the last replayed commit, which crash recovery does not set.
 
 **Test.** `TestTransactionThatASecondCrashRestoresCommitsWithItsRows`, `TestTransactionThatSurvivesOneCrashCommitsUnreplaced`, `TestSimulationReplacesRestoredTransactions`, "a transaction that the subscriber loses in a crash is prepared again" in `testbed/compat/testdata/prepared_outcomes.txt`, and the scripts. They no longer race with the checkpointer: a directory in the place of a state file makes the checkpoint fail after it has written the others.
 
 **Cost.** A manual rollback directly before a crash is undone instead of reported. On PostgreSQL 17 and 18 the applier updates one row five times a second while it applies. At first it also did so after every checkpoint of an idle server, which then skipped none. Intact transactions are briefly unprepared after two starts without an applier, and after one crash if `recovery_prefetch` is off or if a large part of the replayed WAL was written while no applier ran. `--force` commits an unproven transaction as it is.
 
-**Open.** The third kind is no proof if the former primary lost the transaction, recovered, and pruned its rows, all before an applier connected (`failover_after_crash_commits_prepared_without_rows`). The standby shows no trace of that recovery. One version replaced the transactions after every failover, which broke the survival of those in doubt and could lose the slot.
+**Open.** The third kind is no proof if the former primary lost the transaction, recovered, and pruned its rows, all before an applier connected (`failover_after_crash_commits_prepared_without_rows`). The standby shows no trace of that recovery. Likewise, the first kind is none for a server that lost the transaction in its recovery from a backup, and has run a further recovery before an applier connected. One version replaced the transactions after every failover, which broke the survival of those in doubt and could lose the slot.
+
+A PREPARE that is sent again follows the present publication. If that was narrowed while the transaction was in doubt, a replaced one lacks the changes that are no longer published (`replaced_prepare_follows_later_publication`).

@@ -48,13 +48,20 @@ func waitForRecordedCheckpoint(t *testing.T, subscriber *topology.Subscriber, co
 	}))
 }
 
-func TestTransactionThatASecondCrashRestoresCommitsWithItsRows(t *testing.T) {
-	top, subscriber := start(t, "CREATE TABLE payment (id int PRIMARY KEY)", "")
+// prepareCheckpointedPayment prepares payment 1 before a checkpoint that the applier records, and returns its XID on the subscriber.
+func prepareCheckpointedPayment(t *testing.T, top *topology.Topology) string {
+	t.Helper()
+	subscriber := top.Subscribers[0]
 	top.Publisher.MustExec(t, getPaymentSQL(1))
 	subscriber.RequirePreparedGIDs(t, "1")
 	subscriber.MustExec(t, "CHECKPOINT")
 	waitForRecordedCheckpoint(t, subscriber, "next_xid > (SELECT transaction::text::int8 FROM pg_prepared_xacts)")
-	checkpointedXID := subscriber.MustQueryText(t, "SELECT transaction FROM pg_prepared_xacts")
+	return subscriber.MustQueryText(t, "SELECT transaction FROM pg_prepared_xacts")
+}
+
+func TestTransactionThatASecondCrashRestoresCommitsWithItsRows(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE payment (id int PRIMARY KEY)", "")
+	checkpointedXID := prepareCheckpointedPayment(t, top)
 	for id := 2; id <= 4; id++ {
 		top.Publisher.MustExec(t, getPaymentSQL(id))
 	}
@@ -78,6 +85,19 @@ func TestTransactionThatASecondCrashRestoresCommitsWithItsRows(t *testing.T) {
 	top.RequireConverged(t)
 	subscriber.RequirePreparedGIDs(t)
 	requireText(t, subscriber.Database, "SELECT xmin FROM payment WHERE id = 1", checkpointedXID)
+}
+
+// Patroni starts a leader in this way.
+func TestCheckpointedTransactionSurvivesStartAsStandby(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE payment (id int PRIMARY KEY)", "")
+	xid := prepareCheckpointedPayment(t, top)
+	topology.RequireNoError(t, subscriber.Server.Stop(t.Context()))
+	topology.RequireNoError(t, os.WriteFile(filepath.Join(subscriber.Server.DataDirectory, "standby.signal"), nil, 0o666))
+	topology.RequireNoError(t, subscriber.Server.Start(t.Context()))
+	topology.RequireNoError(t, subscriber.Server.Promote(t.Context()))
+	top.Publisher.MustExec(t, "COMMIT PREPARED '1'")
+	top.RequireConverged(t)
+	requireText(t, subscriber.Database, "SELECT xmin FROM payment", xid)
 }
 
 func TestTransactionThatSurvivesOneCrashCommitsUnreplaced(t *testing.T) {

@@ -16,7 +16,6 @@ const (
 	// isRestoredSQL relies on a marker that names the transaction which wrote it. A dump has no prepared transactions.
 	isRestoredSQL    = "EXISTS (SELECT FROM pgfanout.unlogged_markers WHERE subscription_id = $1 AND event LIKE 'xid %' AND event <> 'xid ' || xmin)"
 	losesPreparesSQL = "current_setting('server_version_num')::int >= 170000"
-	timelineSQL      = "left(pg_walfile_name(pg_current_wal_lsn()), 8)"
 
 	// hasRecoveredOnceSQL proves that the server has accepted no write or hint between the applier's last session and its
 	// last recovery. Either it was a standby until then, or that recovery has replayed more block references, of at least
@@ -26,9 +25,9 @@ const (
 		WHERE subscription_id = $1 AND pg_last_wal_replay_lsn() - wal_lsn BETWEEN 0 AND 100 + 8 * (prefetch + hit + skip_init + skip_new + skip_fpw + skip_rep))`
 
 	// crashedXIDsSQL selects the row of pgfanout.unproven_xids for the crashes since the last RecordCrash. The recorded
-	// checkpoint is no proof for a server that may have recovered from a backup, and has restarted since.
-	crashedXIDsSQL = `SELECT coalesce((SELECT next_xid FROM pgfanout.checkpoints WHERE subscription_id = $1 AND pg_last_wal_replay_lsn() IS NOT NULL
-			AND timeline = ` + timelineSQL + `), 0), ` + sqlconn.NextXIDSQL + `,
+	// checkpoint is no proof for a server that may have recovered from a backup, and has since had a start without a recovery.
+	crashedXIDsSQL = `SELECT coalesce((SELECT next_xid FROM pgfanout.checkpoints WHERE subscription_id = $1 AND pg_last_wal_replay_lsn() IS NOT NULL), 0),
+			` + sqlconn.NextXIDSQL + `,
 			ARRAY(SELECT transaction::text::int8 FROM pg_prepared_xacts WHERE ` + hasRecoveredOnceSQL + `)
 		WHERE ` + hasCrashedSQL + ` AND ` + losesPreparesSQL
 
@@ -78,11 +77,11 @@ func (id ID) RecordCheckpoint(ctx context.Context, conn *pgx.Conn, isApplying bo
 	batch := &pgx.Batch{}
 	batch.Queue("SELECT set_config('synchronous_commit', 'off', true)") // an earlier row is only weaker evidence
 	batch.Queue(`INSERT INTO pgfanout.checkpoints
-		SELECT $1, `+timelineSQL+`, checkpoint_xid, pg_current_wal_insert_lsn()
+		SELECT $1, checkpoint_xid, pg_current_wal_insert_lsn()
 		FROM pg_control_checkpoint() latest, CAST((split_part(latest.next_xid, ':', 1)::int8 << 32) + split_part(latest.next_xid, ':', 2)::int8 AS int8) checkpoint_xid
 		WHERE NOT `+hasCrashedSQL+` AND NOT EXISTS (SELECT FROM pgfanout.checkpoints
 			WHERE subscription_id = $1 AND next_xid = checkpoint_xid AND pg_current_wal_insert_lsn() - wal_lsn BETWEEN 0 AND $2::int4)
-		ON CONFLICT (subscription_id) DO UPDATE SET timeline = excluded.timeline, next_xid = excluded.next_xid, wal_lsn = excluded.wal_lsn`, id, minRecordedWALSize)
+		ON CONFLICT (subscription_id) DO UPDATE SET next_xid = excluded.next_xid, wal_lsn = excluded.wal_lsn`, id, minRecordedWALSize)
 	return conn.SendBatch(ctx, batch).Close()
 }
 

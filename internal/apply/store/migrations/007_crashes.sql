@@ -1,7 +1,6 @@
 -- The last checkpoint and the end of the WAL that an applier saw. No crash loses a transaction below next_xid.
 CREATE TABLE pgfanout.checkpoints (
     subscription_id bigint PRIMARY KEY,
-    timeline        text NOT NULL,
     next_xid        bigint NOT NULL,
     wal_lsn         pg_lsn NOT NULL
 );
