@@ -231,8 +231,7 @@ func (s *subscriptionStream) recordRewind(ctx context.Context) error {
 
 // checkDefinition refuses a subscription whose rows would differ from those that it has received.
 func checkDefinition(current slot.Slot, subscription *config.Subscription) error {
-	sortNames := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
-	if slices.Equal(sortNames(current.Publications), sortNames(subscription.Publications)) && current.IsTwoPhase == subscription.IsTwoPhase() {
+	if subscription.HasPublications(current.Publications) && current.IsTwoPhase == subscription.IsTwoPhase() {
 		return nil
 	}
 	return protocol.NewBlockedError(failure.New(failure.CodeSlotDefinition,

@@ -123,10 +123,15 @@ func (c *Collector) waitForPosition(ctx context.Context, lsn *pg.LSN, readPublis
 // findPending returns the least healthy subscription that has not applied expected, or nil.
 func (c *Collector) findPending(report *Report, expected waitPosition) (worst *WaitError) {
 	for _, subscription := range report.Subscriptions {
-		if _, err := c.Config.GetSubscription(subscription.Name); err != nil {
+		configured, err := c.Config.GetSubscription(subscription.Name)
+		if err != nil {
 			continue
 		}
 		cause := subscription.checkApplied(expected)
+		// The relay's file may be another one, or may not have been loaded yet.
+		if cause == nil && !configured.HasPublications(subscription.view.Publications) {
+			cause = fmt.Errorf("the slot has publications = %q, but this configuration file has %q", subscription.view.Publications, configured.Publications)
+		}
 		if cause != nil && (worst == nil || subscription.GetHealth() > worst.Subscription.GetHealth()) {
 			worst = &WaitError{Subscription: subscription, Cause: cause}
 		}

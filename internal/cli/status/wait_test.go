@@ -89,3 +89,11 @@ func TestWaitHoldsNoConnectionToPublisher(t *testing.T) {
 		return err
 	}))
 }
+
+func TestWaitFailsIfTheSlotHasOtherPublications(t *testing.T) {
+	top, subscriber := startReplication(t)
+	subscriber.Publications = append(subscriber.Publications, "added")
+	top.ConfigPath += ".edited"
+	topology.RequireNoError(t, top.WriteConfig())
+	requireWaitFails(t, top)
+}
