@@ -85,6 +85,7 @@ func (e tableNamer) retireTables() error {
 		return err
 	}
 	var dropped, droppedParents []*ddl.Table
+	var retiredChanges []*schema.TableChange
 	for _, change := range e.changes {
 		if change.After != nil {
 			continue
@@ -103,9 +104,7 @@ func (e tableNamer) retireTables() error {
 		if err := tableClaimer(e).recordOwnership(table, store.ObjectRetired, change.GetTableOID()); err != nil {
 			return err
 		}
-		if err := tableDetacher(e).removeInheritance(change, table); err != nil {
-			return err
-		}
+		retiredChanges = append(retiredChanges, change)
 		if err := tableClaimer(e).retireMembers(table, change.Partitions); err != nil {
 			return err
 		}
@@ -127,6 +126,12 @@ func (e tableNamer) retireTables() error {
 			} else {
 				dropped = append(dropped, table)
 			}
+		}
+	}
+	tables := e.catalog.Tables // a statement resets e.catalog
+	for _, change := range retiredChanges {
+		if err := tableDetacher(e).removeInheritance(change, tables[change.Before.Table.Name]); err != nil {
+			return err
 		}
 	}
 	// DROP TABLE of a parent would also drop the partitions that the subscriber keeps, or has added.
