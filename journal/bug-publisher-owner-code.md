@@ -30,3 +30,10 @@ disables it. See `TestSuperuserIsConfinedBesideEventTrigger`.
 indexes and statistics objects, and only a lock of at least `SHARE UPDATE EXCLUSIVE` excludes `CREATE STATISTICS`, which a role with only `SELECT` cannot take.
 A second check after the lock would pass the script, but an owner who creates and drops a statistics object in a loop would still win. Refusing all such
 tables would stop the documented role. The grants close the gap.
+
+**Fixed** for the role of the present manual, which is a member of `pgfanout_confined`. That role has no privileges, and replaces every owner that the
+relay's role cannot become, so the relay needs no write access to the tables. See `TestLaterOwnerCodeRunsAsUnprivilegedRole`. Such a relay has the cost
+above for every table of another owner. The script keeps the role of 0.3.0, for which the gap remains until that grant is made.
+
+**Rejected** for that role: `pg_read_all_data` as the replacement would pass the script, but the function could still read every table. `COPY table TO`
+plans nothing, but has no block ranges, row filters or key lookups. The locks that `PREPARE` takes without a privilege do not exclude `CREATE STATISTICS`.

@@ -26,6 +26,7 @@ const canDisableTriggersSQL = `current_setting('event_triggers', true) IS NOT NU
 
 // confinementSQL selects the role that a query of table $1 runs as, the grants that the session lacks to confine it, and one function
 // that a less privileged role owns. Of several owners it prefers one whose privileges all the others have, and then that of table $1.
+// A table without such a function can get one before the query is planned, so pgfanout_confined replaces an owner that the session cannot become.
 const confinementSQL = `WITH RECURSIVE descendants AS (
 		SELECT $1::oid AS oid UNION SELECT inhrelid FROM descendants JOIN pg_class USING (oid) JOIN pg_inherits ON inhparent = oid WHERE relkind = 'p'
 	), ancestors AS (
@@ -47,14 +48,19 @@ const confinementSQL = `WITH RECURSIVE descendants AS (
 		SELECT relowner FROM tables, pg_class WHERE oid = ANY (oids) AND NOT pg_has_role(relowner, current_user, 'USAGE')
 	), owners AS (
 		TABLE table_owners UNION SELECT proowner FROM functions WHERE NOT EXISTS (TABLE table_owners)
-	), chosen AS (
+	), preferred AS (
 		SELECT coalesce(
 			(SELECT min(relowner) FROM owners o WHERE (SELECT bool_and(pg_has_role(relowner, o.relowner, 'USAGE')) FROM owners)),
 			(SELECT relowner FROM owners JOIN pg_class USING (relowner) WHERE oid = $1), 'pg_checkpoint'::regrole::oid) AS oid
 		WHERE EXISTS (TABLE owners)
+	), chosen AS (
+		SELECT CASE WHEN NOT EXISTS (TABLE functions) AND NOT pg_has_role(oid, privilege) AND pg_has_role(unprivileged::oid, privilege)
+			THEN unprivileged::oid ELSE oid END AS oid, privilege
+		FROM preferred, to_regrole('pgfanout_confined') unprivileged,
+			(SELECT CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END AS privilege) required
 	)
 	SELECT oid::regrole::text, CASE WHEN current_setting('is_superuser')::bool THEN '' ELSE concat_ws('; ',
-			CASE WHEN NOT pg_has_role(oid, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
+			CASE WHEN NOT pg_has_role(oid, privilege)
 				THEN format('GRANT %s TO %I', oid::regrole, current_user) || CASE WHEN pg_has_role(oid, 'MEMBER') THEN ' WITH SET TRUE' ELSE '' END END,
 			CASE WHEN NOT (has_database_privilege(oid, current_database(), 'TEMPORARY') AND has_database_privilege(current_database(), 'TEMPORARY'))
 				THEN format('GRANT TEMPORARY ON DATABASE %I TO %s, %I', current_database(), oid::regrole, current_user) END,

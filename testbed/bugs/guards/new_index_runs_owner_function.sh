@@ -2,7 +2,7 @@
 # Promise: S3, S4: an ordinary role gets no privileges through pgfanout.
 # Trigger: The relay's role has the grants that the manual of 0.3.0 lists. A table's owner commits an index whose predicate calls its
 #   function, while a copy waits for the table's lock. pg_read_all_stats only makes that timing deterministic.
-# Expected: the function does not run as the relay's role. In the control, that role is a member of the owner.
+# Expected: the function does not run as the relay's role. In the control, that role is a member of pgfanout_confined, as in the present manual.
 # Actual: it runs as the relay's role.
 # Cause: internal/publisher/confinement.go cannot confine the query, and looks for such functions before the server plans it.
 . "$(dirname "$0")/lib.sh"
@@ -10,7 +10,7 @@ start_servers
 create_role "$PUBLISHER_PORT" app
 set_up_publisher "CREATE ROLE pgfanout LOGIN REPLICATION IN ROLE pg_read_all_data" "GRANT CREATE ON DATABASE postgres TO pgfanout" "GRANT pg_read_all_stats TO app" \
   "CREATE TABLE other (id int PRIMARY KEY)" "CREATE PUBLICATION p FOR TABLE other"
-if is_control; then set_up_publisher "GRANT app TO pgfanout"; fi
+if is_control; then set_up_publisher "CREATE ROLE pgfanout_confined ROLE pgfanout"; fi
 set_up_as_role app "$PUBLISHER_PORT" "$(format_marker_function app.mark)" "CREATE TABLE app.t (id int PRIMARY KEY)" "INSERT INTO app.t VALUES (1)"
 PUBLISHER_DSN="host=127.0.0.1 port=$PUBLISHER_PORT user=pgfanout dbname=postgres"; start_replication
 run_as_role app "$PUBLISHER_PORT" "DO \$\$ DECLARE waiting_query text; BEGIN LOOP
