@@ -24,9 +24,23 @@ table is dropped, detached or emptied before the snapshot, so that part was undo
 
 They were fixed without giving up any log: for such a slot, `max_slot_lag` now counts from `confirmed_lsn`
 (`TestOldPrepareIsNoLagOfOnePhaseSlot`). That costs little disk, because a relay already keeps the log from the oldest open or prepared transaction, up to
-`max_log_size`. At that limit the explicit loss remains (`filtered_prepare_exceeds_log_size_of_one_phase_slot`). Its fix needs unresolved PREPAREs to be stored
-apart from the log, with their row files, also in a refill and across a truncation; that was not built.
+`max_log_size`. At that limit a PREPARE with rows of the slice still loses the slot, explicitly.
 
 The same test found two more, which were fixed in the stream. `slices/released_prepare_loses_insert_only_rows` also fails on 0.3.0: the copy of
 a table that the transaction created counted as safe. In `slices/released_pending_copy_restarts_without_end`, a copy needed the released log
 and restarted without end; it now stops.
+
+## A PREPARE whose rows the filter rejects
+
+**Symptom:** `filtered_prepare_exceeds_log_size_of_one_phase_slot`: with `two_phase = false`, it lost the slot at `max_log_size`.
+
+**Cause:** The stream decided by table which PREPARE to retain.
+
+**Fix:** From half of a limit on, it filters the entry's rows once, and releases an entry that has no output. At the verdict it omits the transaction
+if the rules of its tables are unchanged. Otherwise the existing path for a deleted PREPARE copies the tables, or stops if that is unsafe.
+
+**Rejected:** Storing unresolved PREPAREs apart from the log, which would change the format, refills and truncation.
+
+**Test:** `TestFilteredPrepareLosesNoOnePhaseSlot`.
+
+**Cost:** One more read of such an entry for each stream. The result is not durable: after a reconnection, the commit of a deleted PREPARE causes that copy or stop.

@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // ErrMissingRows reports a ChangedTables message in a Commit entry, where it stands for rows that the filter needs.
@@ -26,6 +27,13 @@ func (f *Filter) ReceivesAny(tables entry.ChangedTables) bool {
 func (f *Filter) ReceivesTable(oid pg.OID) bool {
 	member, isPublished := f.slice.findMember(oid)
 	return isPublished && !f.excluded[member.target.Table.Name]
+}
+
+// HasSameRules reports whether the filter selects the same changes of tables as one for the earlier state.
+func (f *Filter) HasSameRules(earlier *schema.State, tables entry.ChangedTables) bool {
+	return !f.LacksPublication() && f.details.change == nil && len(f.earlierTargets) == 0 && !slices.ContainsFunc(tables, func(oid pg.OID) bool {
+		return oid == 0 || !areRulesEqual(resolveRules(earlier, f.publications, oid), resolveRules(f.state, f.publications, oid))
+	})
 }
 
 // FindSource returns the source with the given OID and its target, which is nil if the table is not published.

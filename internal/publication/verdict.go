@@ -72,10 +72,17 @@ func (d *changeDescriber) hasOtherRules(earlier *schema.State, oids []pg.OID) bo
 		if before == nil {
 			return after != nil && !d.excluded[after.Table.Name]
 		}
-		return after == nil || before.Table.ID != after.Table.ID || before.Actions != after.Actions ||
-			slices.ContainsFunc(rowActions, func(action schema.Action) bool {
-				return !areFiltersEqual(before.actionFilters[action], after.actionFilters[action])
-			})
+		return !areRulesEqual(before, after)
+	})
+}
+
+// areRulesEqual compares two results of resolveRules.
+func areRulesEqual(before, after *Table) bool {
+	if before == nil || after == nil {
+		return before == after
+	}
+	return before.Table.ID == after.Table.ID && before.Actions == after.Actions && !slices.ContainsFunc(rowActions, func(action schema.Action) bool {
+		return !areFiltersEqual(before.actionFilters[action], after.actionFilters[action])
 	})
 }
 

@@ -169,3 +169,40 @@ func TestOldPrepareIsNoLagOfOnePhaseSlot(t *testing.T) {
 	top.RequireConverged(t)
 	requireFirstGeneration(t, top, top.Subscribers...)
 }
+
+func TestFilteredPrepareLosesNoOnePhaseSlot(t *testing.T) {
+	t.Parallel()
+	const unrelatedSQL = "ALTER TABLE altered ADD note text" // empties the stream's cache of Prepare entries
+	for name, test := range map[string]struct {
+		actions, laterSQL        string
+		restartsRelay, isStopped bool
+	}{
+		"same filter":               {actions: "insert", laterSQL: unrelatedSQL},
+		"restarted relay":           {actions: "insert, update, delete, truncate", laterSQL: unrelatedSQL, restartsRelay: true},
+		"wider filter":              {actions: "insert, update, delete, truncate", laterSQL: "ALTER PUBLICATION items SET TABLE item"},
+		"wider filter, insert-only": {actions: "insert", laterSQL: "ALTER PUBLICATION items SET TABLE item", isStopped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := newForeignPrepareOptions("max_log_size")
+			options.Subscriptions = options.Subscriptions[1:]
+			options.PublisherSQL += "; ALTER PUBLICATION items SET TABLE item WHERE (id >= 0); ALTER PUBLICATION items SET (publish = '" + test.actions + "')"
+			top := topology.StartForTest(t, options)
+			top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (-1); PREPARE TRANSACTION 'filtered'")
+			passRetentionLimits(t, top)
+			if test.restartsRelay {
+				top.Relays[0].Kill()
+				requireNoError(t, top.Relays[0].Start())
+				passRetentionLimits(t, top)
+			}
+			top.Publisher.MustExec(t, test.laterSQL)
+			top.Publisher.MustExec(t, "COMMIT PREPARED 'filtered'")
+			if test.isStopped {
+				requireContains(t, top.RequireState(t, "one_phase", "blocked").Error, "it is not copied automatically")
+				return
+			}
+			top.RequireConverged(t)
+			requireFirstGeneration(t, top, top.Subscribers...)
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 )
 
@@ -34,8 +35,9 @@ type resolver struct {
 	// canCopyAnyTable makes a verdict without a ChangedTables message stand for changes of all tables.
 	canCopyAnyTable bool
 
-	header        entry.Header // of the open entry
-	changedTables []byte       // its ChangedTables message; empty if it has none
+	header         entry.Header  // of the open entry
+	changedTables  []byte        // its ChangedTables message; empty if it has none
+	rejectingState *schema.State // of a verdict's Prepare entry; see prepareRetention
 
 	// cache maps the LSN of a Prepare entry to its contents without Table messages. A Schema message
 	// empties it, because it discards the descriptors to which those contents refer.
@@ -56,10 +58,10 @@ func buildResolver(ctx context.Context, log logSource, next messageHandler) *res
 }
 
 // newOnePhaseHandler returns a messageHandler that converts the log to the stream of a subscription without two-phase commit.
-func newOnePhaseHandler(ctx context.Context, log logSource, relay Relay, filter *publication.Filter, next messageHandler) messageHandler {
+func (o *Options) newOnePhaseHandler(ctx context.Context, log logSource, filter *publication.Filter, next messageHandler) messageHandler {
 	r := buildResolver(ctx, log, newSkippingFilterHandler(ctx, log, filter, next))
-	r.retention = &prepareRetention{log: log.Log, relay: relay, filter: filter}
-	filter.CanCopyMissingRows = func() bool { return !relay.MayPeerHave(r.header.PrepareLSN) }
+	r.retention = &prepareRetention{log: log, publications: o.Publications, relay: o.Relay, filter: filter, rejectingStates: map[pg.LSN]*schema.State{}}
+	filter.CanCopyMissingRows = func() bool { return !o.Relay.MayPeerHave(r.header.PrepareLSN) }
 	return r.processMessages
 }
 
@@ -85,11 +87,15 @@ func (r *resolver) processMessage(message entry.Message) error {
 			return err
 		}
 		r.changedTables = r.changedTables[:0]
+		if r.header.IsVerdict() && r.retention != nil {
+			r.rejectingState = r.retention.rejectingStates[r.header.PrepareLSN]
+			delete(r.retention.rejectingStates, r.header.PrepareLSN)
+		}
 		if r.header.Kind == entry.Heartbeat && r.retention != nil && r.retention.isLimited(&r.header) {
 			if err := r.output.flush(); err != nil {
 				return err
 			}
-			r.header.PrepareLSN = r.retention.findRetainedLSN(&r.header)
+			r.header.PrepareLSN = r.retention.findRetainedLSN(r.ctx, &r.header)
 			message = entry.AppendBegin(nil, &r.header)
 		}
 	case entry.MessageChangedTables:
@@ -147,6 +153,12 @@ func (r *resolver) writePreparedContents() error {
 	}
 	if r.header.PrepareLSN == 0 {
 		return fmt.Errorf("the PREPARE of the transaction that commits at %s precedes the change log", r.header.LSN)
+	}
+	if r.rejectingState != nil && len(r.changedTables) > 0 {
+		tables, err := entry.ParseChangedTables(r.changedTables)
+		if err = errors.Join(err, r.output.flush()); err != nil || r.retention.filter.HasSameRules(r.rejectingState, tables) {
+			return err
+		}
 	}
 	err := readPrepares(r.ctx, r.log, []pg.LSN{r.header.PrepareLSN}, newUnwrapper(newMessageFilter(r.isNewMessage, func(messages []byte) error {
 		return entry.ForEachMessage(messages, r.writeMessage)

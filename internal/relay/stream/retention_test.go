@@ -5,6 +5,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 )
 
@@ -17,7 +18,10 @@ func (r fixedFloorRelay) GetForeignPrepareFloor() pg.LSN { return r.floor }
 
 func TestLaggingStreamRetainsPrepareUntilItPassesTheVerdict(t *testing.T) {
 	log := createLog(t)
-	retention := prepareRetention{log: log, relay: fixedFloorRelay{floor: 125}, filter: publication.NewFilter([]string{"items"}, itemState, nil)}
+	retention := prepareRetention{
+		log: logSource{Log: log}, publications: []string{"items"}, relay: fixedFloorRelay{floor: 125},
+		filter: publication.NewFilter([]string{"items"}, itemState, nil), rejectingStates: map[pg.LSN]*schema.State{},
+	}
 	foreign := entry.PendingPrepare{LSN: 100, Tables: entry.ChangedTables{itemTable.OID + 1}}
 	own := entry.PendingPrepare{LSN: 110, Tables: entry.ChangedTables{itemTable.OID}}
 	unknown := entry.PendingPrepare{LSN: 120, Tables: entry.ChangedTables{0}}
@@ -35,7 +39,7 @@ func TestLaggingStreamRetainsPrepareUntilItPassesTheVerdict(t *testing.T) {
 		{190, []entry.PendingPrepare{foreign}, 200, 190},
 	} {
 		log.SetUnresolved(step.logEndLSN, step.unresolved)
-		if actual := retention.findRetainedLSN(&entry.Header{EndLSN: step.heartbeatLSN, PrepareLSN: foreign.LSN}); actual != step.expectedLSN {
+		if actual := retention.findRetainedLSN(t.Context(), &entry.Header{EndLSN: step.heartbeatLSN, PrepareLSN: foreign.LSN}); actual != step.expectedLSN {
 			t.Errorf("heartbeat at %d: expected %d, actual %d", step.heartbeatLSN, step.expectedLSN, actual)
 		}
 	}

@@ -124,7 +124,7 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	send := o.newTwoPhaseHandler(o.Send)
 	output := newSkippingFilterHandler(ctx, log, filter, send)
 	if !o.IsTwoPhase {
-		send, output = o.Send, newOnePhaseHandler(ctx, log, o.Relay, filter, o.Send)
+		send, output = o.Send, o.newOnePhaseHandler(ctx, log, filter, o.Send)
 	}
 	o.connectFilter(ctx, filter, send)
 	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return o.readState(ctx, lsn) }
