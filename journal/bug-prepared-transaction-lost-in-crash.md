@@ -8,26 +8,29 @@
 
 **Fix.** An unlogged marker shows whether the server has crashed since the last recovery. If so, a recorded transaction that is neither prepared nor committed is prepared again. Its state file restores the original at any later start, without the rows that a query has meanwhile marked as aborted. So a GID that exists twice is rolled back and prepared once more, and an adopted transaction that returns after its replacement is rolled back.
 
-A transaction that is prepared after a crash commits only on evidence that it was never lost. The applier records the subscriber's last checkpoint and the end of its WAL, five times a second. There are three kinds of evidence:
+A transaction that is prepared after a crash commits only on evidence that it was never lost. The applier records the subscriber's last checkpoint and the end of its WAL, five times a second. There are two kinds of evidence:
 
 - Its XID is older than a complete checkpoint, which the loss excludes.
-- The server has recovered only once. `pg_stat_recovery_prefetch` counts the block references that the last recovery replayed. If those do not fit between the recorded LSN and the end of that recovery, it began before that LSN, and so no recovery had completed in between.
-- The server is a standby that was promoted and has not restarted.
+- The server has recovered only once, and not as a standby. `pg_stat_recovery_prefetch` counts the block references that the last recovery replayed. If those do not fit between the recorded LSN and the end of that recovery, it began before that LSN, and so no recovery had completed in between.
 
 Any other transaction is *unproven*. It is rolled back and prepared again once a stream is open, and `drop` refuses to commit it.
+On a promoted standby it stays prepared while it is in doubt, and is replaced when the stream reaches its commit. That restart also replaces the others whose verdicts the relay had, so every session advances.
 
 **Rejected.**
 
 - Inferring the number of starts from the time of the statistics' reset, with an exemption for a running applier (`relays/paused_applier_commits_restored_prepared_without_rows`, `relays/adopted_prepared_loses_rows_in_crash`). Two crashes look like one, and a running applier can miss a start.
 - Replacing the transactions after every crash, or before a relay answers. Later commits are then visible while one in doubt is not prepared (`relays/applier_start_rolls_back_intact_prepared`).
-- Replacing each only before its commit. With frequent verdicts every session restarted and nothing was applied, and by then the slot could have released the PREPARE or the publication have changed (`subscriber_crash_stalls_stream_while_verdicts_arrive`, `subscriber_crash_and_old_prepare_lose_slot`, `subscriber_crash_drops_rows_of_prepared_transaction`).
+- Replacing each only before its commit after a crash too. With frequent verdicts every session restarted before its first entry and nothing was applied, and by then the slot could have released the PREPARE or the publication have changed (`subscriber_crash_stalls_stream_while_verdicts_arrive`, `subscriber_crash_and_old_prepare_lose_slot`, `subscriber_crash_drops_rows_of_prepared_transaction`).
 - Disregarding the recorded checkpoint on a new timeline, in case the server had recovered from a backup. A cluster manager starts every leader as a standby (`restart_through_standby_mode_loses_slot_with_old_prepare`, `TestCheckpointedTransactionSurvivesStartAsStandby`).
+- Trusting a promoted standby (`failover_after_crash_commits_prepared_without_rows`). Its primary can lose the transaction, recover and prune its rows before an applier connects.
+- Replacing all transactions at a failover, which broke the survival of those in doubt.
+- The `next_xid` of a promoted standby's control file, as proof that it replayed no later checkpoint. By the source, a restartpoint that ends later sets it back.
 - The time of the state file, which needs privileges and has a resolution of a second. The time of the last replayed commit, which crash recovery does not set.
 
-**Test.** `TestTransactionThatASecondCrashRestoresCommitsWithItsRows`, `TestTransactionThatSurvivesOneCrashCommitsUnreplaced`, `TestSimulationReplacesRestoredTransactions`, "a transaction that the subscriber loses in a crash is prepared again" in `testbed/compat/testdata/prepared_outcomes.txt`, and the scripts. They no longer race with the checkpointer: a directory in the place of a state file makes the checkpoint fail after it has written the others.
+**Test.** `TestTransactionThatASecondCrashRestoresCommitsWithItsRows`, `TestTransactionThatSurvivesOneCrashCommitsUnreplaced`, `TestFailoverAfterCrashCommitsPreparedRows`, `TestSimulationReplacesRestoredTransactions`, "a transaction that the subscriber loses in a crash is prepared again" in `testbed/compat/testdata/prepared_outcomes.txt`, and the scripts. They no longer race with the checkpointer: a directory in the place of a state file makes the checkpoint fail after it has written the others.
 
-**Cost.** A manual rollback directly before a crash is undone instead of reported. On PostgreSQL 17 and 18 the applier updates one row five times a second while it applies. At first it also did so after every checkpoint of an idle server, which then skipped none. Intact transactions are briefly unprepared after two starts without an applier, and after one crash if `recovery_prefetch` is off or if a large part of the replayed WAL was written while no applier ran. `--force` commits an unproven transaction as it is.
+**Cost.** A manual rollback directly before a crash is undone instead of reported. On PostgreSQL 17 and 18 the applier updates one row five times a second while it applies. At first it also did so after every checkpoint of an idle server, which then skipped none. Intact transactions are briefly unprepared after two starts without an applier, and after one crash if `recovery_prefetch` is off or if a large part of the replayed WAL was written while no applier ran. After a failover, the commits of the transactions since the last checkpoint restart the session, and lose the slot if that has meanwhile released their PREPARE at a limit. `--force` commits an unproven transaction as it is.
 
-**Open.** The third kind is no proof if the former primary lost the transaction, recovered, and pruned its rows, all before an applier connected (`failover_after_crash_commits_prepared_without_rows`). The standby shows no trace of that recovery. Likewise, the first kind is none for a server that lost the transaction in its recovery from a backup, and has run a further recovery before an applier connected. One version replaced the transactions after every failover, which broke the survival of those in doubt and could lose the slot.
+**Open.** The first kind is no proof for a server that lost the transaction in its recovery from a backup, and has run a further recovery before an applier connected. No script shows that.
 
 A PREPARE that is sent again follows the present publication. If that was narrowed while the transaction was in doubt, a replaced one lacks the changes that are no longer published (`replaced_prepare_follows_later_publication`).

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
 
@@ -112,4 +113,44 @@ func TestTransactionThatSurvivesOneCrashCommitsUnreplaced(t *testing.T) {
 	top.Publisher.MustExec(t, "COMMIT PREPARED '1'")
 	top.RequireConverged(t)
 	requireText(t, subscriber.Database, "SELECT xmin FROM payment", xid)
+}
+
+// The standby keeps the transactions that its primary has lost, and replays the removal of their rows.
+func TestFailoverAfterCrashCommitsPreparedRows(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE payment (id int PRIMARY KEY)", "")
+	standby := subscriber.Database
+	var err error
+	standby.Server, err = subscriber.Server.StartStandby(t.Context(), "standby", pgserver.Options{})
+	topology.RequireNoError(t, err)
+	t.Cleanup(func() { topology.RequireNoError(t, standby.Server.Close()) })
+	for id := 1; id <= 3; id++ {
+		top.Publisher.MustExec(t, getPaymentSQL(id))
+	}
+	top.RequireConverged(t)
+	const xidQuery = "SELECT transaction FROM pg_prepared_xacts WHERE gid = '3'"
+	xid := subscriber.MustQueryText(t, xidQuery)
+	subscriber.Applier.Kill()
+	subscriber.MustExec(t, "SELECT pg_create_physical_replication_slot('retention', true)")
+	crashInCheckpoint(t, subscriber)
+	subscriber.MustExec(t, "VACUUM payment")
+	subscriber.MustExec(t, "CREATE TABLE flushed ()")
+	lsn := subscriber.MustQueryText(t, "SELECT pg_current_wal_flush_lsn()")
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
+		if standby.MustQueryText(t, "SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn", lsn) != "true" {
+			return fmt.Errorf("the standby has not replayed LSN %s", lsn)
+		}
+		return nil
+	}))
+	subscriber.Server.Kill()
+	topology.RequireNoError(t, standby.Server.Promote(t.Context()))
+	subscriber.Database = standby
+	topology.RequireNoError(t, top.WriteConfig())
+	topology.RequireNoError(t, subscriber.Applier.Start())
+
+	top.Publisher.MustExec(t, "COMMIT PREPARED '1'")
+	top.Publisher.MustExec(t, "ROLLBACK PREPARED '2'")
+	top.RequireConverged(t)
+	requireText(t, standby, xidQuery, xid) // a transaction in doubt is not replaced
+	top.Publisher.MustExec(t, "COMMIT PREPARED '3'")
+	top.RequireConverged(t)
 }

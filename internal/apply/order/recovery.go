@@ -89,9 +89,6 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	if err = s.rollBackPrepares(append(releasedLSNs, s.table.listLSNs(isInterrupted)...), released); err != nil {
 		return nil, err
 	}
-	if s.unprovenLSNs, err = options.Store.ListUnproven(ctx); err != nil {
-		return nil, err
-	}
 	memory.hasStopped = false
 	memory.blockingLSNs = nil
 	memory.recoveredSequence = s.sequence
@@ -140,12 +137,34 @@ func (s *Sequencer) loadActualStates(ctx context.Context, own map[pg.LSN]OwnTran
 	}
 	s.table.addOwnTransactions(own)
 	adoptions, err := s.options.Store.ListAdopted(ctx)
+	if err != nil {
+		return err
+	}
 	for lsn, adoption := range adoptions {
 		t := s.table.getTransaction(lsn)
 		t.adoption = &adoption
 		s.table.setActual(t, adopted)
 	}
+	unprovenLSNs, err := s.options.Store.ListUnproven(ctx)
+	for _, lsn := range unprovenLSNs {
+		s.table.getTransaction(lsn).isUnproven = true
+	}
 	return err
+}
+
+// replaceUnproven ends the session before the commit of an unproven transaction. The next one prepares it again, and
+// also each other one whose verdict the relay has, which would otherwise need a restart of its own.
+func (s *Sequencer) replaceUnproven(due *transaction) error {
+	resolvedLSNs := slices.Sorted(slices.Values(s.session.ResolvedLSNs))
+	s.memory.blockingLSNs = s.table.listLSNs(func(t *transaction) bool {
+		_, isResolved := slices.BinarySearch(resolvedLSNs, t.LSN)
+		return t == due || t.isUnproven && isResolved
+	})
+	return s.requestDuePrepare()
+}
+
+func (s *Sequencer) listUnproven() []pg.LSN {
+	return s.table.listLSNs(func(t *transaction) bool { return t.isUnproven })
 }
 
 // ListAdopted returns the adopted transactions that await their verdicts, by prepare LSN.
@@ -180,6 +199,7 @@ func (s *Sequencer) GetRequest() Request {
 		SkippedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.actual == externallyCommitted || t.recorded == skipped }),
 		ContendedLSNs: slices.Sorted(maps.Keys(s.memory.isContended)), MarksAllResolved: s.options.IsCoalescing || s.memory.hasSeenContention(),
 	}
+	request.ContendedLSNs = append(request.ContendedLSNs, s.listUnproven()...)
 	if lsn := s.options.Skip.LSN; lsn != 0 && s.isOmittedByCopy(s.table.getTransaction(lsn)) {
 		request.SkippedLSNs = append(request.SkippedLSNs, lsn)
 	}

@@ -22,6 +22,9 @@ func (r LSNRange) containsEnd(endLSN pg.LSN) bool { return r.StartLSN < endLSN &
 // prepared again, as soon as a relay can send it.
 type CrashState struct {
 	MayHaveLostPrepares bool
+	// IsPromoted reports that the server has started as a standby. That has no evidence about the crashes of its primary,
+	// so every failover leaves unproven transactions. They stay prepared while in doubt, and are replaced before they commit.
+	IsPromoted bool
 	// LostAdoptedLSNs has the adopted transactions that may have been lost.
 	LostAdoptedLSNs []pg.LSN
 }
@@ -85,7 +88,6 @@ type Sequencer struct {
 	announcedVerdicts []Verdict // see releaseBeforeVerdicts
 
 	hasSeenNewEntry bool
-	unprovenLSNs    []pg.LSN // see CrashState
 	aheadLSNs       []pg.LSN // ascending; has the transactions that an earlier session prepared ahead
 	resolvedLSNs    []pg.LSN // ascending; has the contended transactions that this session defers
 	lockedLSN       pg.LSN   // of the last PREPARE that was applied alone and not in doubt
@@ -105,8 +107,8 @@ func (s *Sequencer) Start(session Session) error {
 	if err := s.refuseManualCommits(); err != nil {
 		return err
 	}
-	if len(s.unprovenLSNs) > 0 {
-		s.memory.blockingLSNs = s.unprovenLSNs
+	if lsns := s.listUnproven(); len(lsns) > 0 && !s.options.IsPromoted {
+		s.memory.blockingLSNs = lsns
 		return ErrRestart
 	}
 	return s.deferContended()
@@ -279,6 +281,8 @@ func (s *Sequencer) startVerdict(t *transaction) error {
 		return s.requestDuePrepare()
 	case t.recorded == skipped:
 		return s.repeatCopies(t)
+	case t.isUnproven && s.header.Kind == entry.CommitPrepared:
+		return s.replaceUnproven(t)
 	case t.actual != adopted:
 		return nil
 	case s.header.XID != t.adoption.PublisherXID:

@@ -149,6 +149,7 @@ func (s *simulation) runSession() (err error) {
 		Store: modelStore{s}, RunWithTimeout: func(run func(context.Context) error) error { return run(context.Background()) },
 		Memory: &s.memory, Skip: EntryID{LSN: s.skipLSN}, StopLSN: s.stopLSN, Replayed: s.replayed, IsCoalescing: s.subscriber.isCoalescing,
 		CompactionInterval: s.compactionInterval, OnRollback: func(int) {}, OnAdoptedEnd: func(pg.LSN) {},
+		CrashState: CrashState{IsPromoted: s.losesRows && s.random.IntN(4) > 0},
 	})
 	if err != nil {
 		return err

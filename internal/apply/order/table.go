@@ -79,6 +79,8 @@ type transaction struct {
 	isRequested bool
 	// isCoalesced means that it is deferred, and the current entry ends it without a PREPARE.
 	isCoalesced bool
+	// isUnproven means that it is on the subscriber, but may lack its rows; see CrashState.
+	isUnproven bool
 }
 
 // isAhead reports that the transaction is prepared although no record says so.
@@ -140,6 +142,7 @@ func (p *preparedTable) setActual(t *transaction, actual actualState) {
 	if t.actual = actual; actual == prepared {
 		p.preparedCount++
 	}
+	t.isUnproven = t.isUnproven && actual != absent
 	p.putTransaction(t)
 }
 

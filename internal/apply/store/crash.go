@@ -17,11 +17,14 @@ const (
 	isRestoredSQL    = "EXISTS (SELECT FROM pgfanout.unlogged_markers WHERE subscription_id = $1 AND event LIKE 'xid %' AND event <> 'xid ' || xmin)"
 	losesPreparesSQL = "current_setting('server_version_num')::int >= 170000"
 
+	// isPromotedSQL is false after a crash recovery, which does not set the time of the last replayed commit.
+	isPromotedSQL = "(pg_last_wal_receive_lsn() IS NOT NULL OR pg_last_xact_replay_timestamp() IS NOT NULL)"
+
 	// hasRecoveredOnceSQL proves that the server has accepted no write or hint between the applier's last session and its
-	// last recovery. Either it was a standby until then, or that recovery has replayed more block references, of at least
-	// 8 bytes each, than fit between the recorded wal_lsn and its end. After an earlier recovery, it would have begun
-	// at a later checkpoint record, which has over 100 bytes.
-	hasRecoveredOnceSQL = `pg_last_wal_receive_lsn() IS NOT NULL OR EXISTS (SELECT FROM pgfanout.checkpoints, pg_stat_recovery_prefetch
+	// last recovery. That has replayed more block references, of at least 8 bytes each, than fit between the recorded
+	// wal_lsn and its end. After an earlier recovery, it would have begun at a later checkpoint record, which has over
+	// 100 bytes. A standby has no such proof, because it replays past the recoveries of its primary.
+	hasRecoveredOnceSQL = "NOT " + isPromotedSQL + ` AND EXISTS (SELECT FROM pgfanout.checkpoints, pg_stat_recovery_prefetch
 		WHERE subscription_id = $1 AND pg_last_wal_replay_lsn() - wal_lsn BETWEEN 0 AND 100 + 8 * (prefetch + hit + skip_init + skip_new + skip_fpw + skip_rep))`
 
 	// crashedXIDsSQL selects the row of pgfanout.unproven_xids for the crashes since the last RecordCrash. The recorded
@@ -37,7 +40,7 @@ const (
 
 // ReadCrashState tells what has happened to the subscriber since the last RecordCrash.
 func (s *Store) ReadCrashState(ctx context.Context) (state order.CrashState, err error) {
-	err = s.Conn.QueryRow(ctx, "SELECT "+hasCrashedSQL+" OR "+isRestoredSQL, s.ID).Scan(&state.MayHaveLostPrepares)
+	err = s.Conn.QueryRow(ctx, "SELECT "+hasCrashedSQL+" OR "+isRestoredSQL+", "+isPromotedSQL, s.ID).Scan(&state.MayHaveLostPrepares, &state.IsPromoted)
 	if err == nil && state.MayHaveLostPrepares {
 		state.LostAdoptedLSNs, err = s.listLostAdopted(ctx)
 	}
