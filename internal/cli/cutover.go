@@ -16,6 +16,7 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/cli/verify"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/logreader"
 	"pgfanout/internal/protocol"
@@ -93,7 +94,28 @@ func (p *promotion) checkRows(ctx context.Context, released *release) error {
 	if released.State.Generation == 0 || len(released.State.CopyTables) > 0 {
 		return errors.New("a copy is outstanding")
 	}
+	if p.publisher != nil {
+		if err := p.checkOmittedPartitions(ctx); err != nil {
+			return err
+		}
+	}
 	return p.checkInDoubt(ctx, released)
+}
+
+// checkOmittedPartitions refuses rows of the slice that WAL does not have.
+func (p *promotion) checkOmittedPartitions(ctx context.Context) error {
+	targets, err := p.publisher.ResolveTargets(p.subscription)
+	options := verify.Options{Config: p.collector.Config, Subscription: p.subscription, Relays: p.collector.Relays, LockTimeout: p.timeout}
+	for _, target := range targets {
+		omitted, err := published.FindOmittedPartitions(ctx, p.publisher.Conn, &target)
+		if len(omitted.OIDs) > 0 {
+			err = verify.RequireNoOmittedRows(ctx, options, &target)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // checkInDoubt refuses the transactions that were prepared before the position, and whose rows the subscriber lacks.

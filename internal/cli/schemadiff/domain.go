@@ -16,6 +16,7 @@ type domain struct {
 	Default        string
 	IsNotNull      bool
 	Checks         []string // their definitions
+	CheckNames     []string // quoted, in the order of Checks
 	Sequences      []string // that Default uses
 
 	requirements []*requirement
@@ -23,6 +24,7 @@ type domain struct {
 
 const domainsSQL = `SELECT oid, format_type(oid, NULL), format_type(typbasetype, NULL), coalesce(pg_get_expr(typdefaultbin, 0), ''), typnotnull,
 		ARRAY(SELECT regexp_replace(pg_get_constraintdef(oid), ' NOT VALID$', '') FROM pg_constraint WHERE contypid = t.oid AND contype = 'c' ORDER BY conname),
+		ARRAY(SELECT quote_ident(conname) FROM pg_constraint WHERE contypid = t.oid AND contype = 'c' ORDER BY conname),
 		ARRAY(SELECT seqrelid::regclass::text FROM pg_depend JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND seqrelid = refobjid
 			WHERE classid = t.tableoid AND objid = t.oid ORDER BY 1)
 	FROM pg_type t WHERE typtype = 'd' AND typnamespace` + userNamespaceCondition
@@ -35,6 +37,10 @@ func (c *catalog) readDomains(ctx context.Context, reader *catalogReader) {
 	for _, required := range queryRows[requirement](ctx, reader, requirementsSQL, []pg.OID{}, slices.Collect(maps.Keys(byOID))) {
 		byOID[required.TableOID].requirements = append(byOID[required.TableOID].requirements, required)
 	}
+}
+
+func (d *domain) hasCheck(definition string) bool {
+	return slices.ContainsFunc(d.Checks, func(other string) bool { return isSameExpression(other, definition) })
 }
 
 // compareDomain compares a domain and its base type, once.
@@ -64,11 +70,19 @@ func (c *comparison) compareDomain(name string) {
 	if expected.IsNotNull && !actual.IsNotNull {
 		statements = append(statements, "ALTER DOMAIN "+name+" SET NOT NULL")
 	}
-	for _, check := range expected.Checks {
-		if !slices.ContainsFunc(actual.Checks, func(other string) bool { return isSameExpression(other, check) }) {
-			// The server cannot validate a domain within an array or a composite type. The publisher has validated the rows.
-			statements = append(statements, "ALTER DOMAIN "+name+" ADD "+check+" NOT VALID")
+	for index, check := range expected.Checks {
+		if actual.hasCheck(check) {
+			continue
 		}
+		// The applier follows a dropped constraint by its name.
+		nameClause := " CONSTRAINT " + expected.CheckNames[index]
+		if actualIndex := slices.Index(actual.CheckNames, expected.CheckNames[index]); actualIndex >= 0 && expected.hasCheck(actual.Checks[actualIndex]) {
+			nameClause = ""
+		} else if actualIndex >= 0 {
+			statements = append(statements, "ALTER DOMAIN "+name+" DROP"+nameClause)
+		}
+		// The server cannot validate a domain within an array or a composite type. The publisher has validated the rows.
+		statements = append(statements, "ALTER DOMAIN "+name+" ADD"+nameClause+" "+check+" NOT VALID")
 	}
 	if len(statements) > 0 {
 		for _, required := range expected.requirements {

@@ -3,10 +3,30 @@ package verify
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/publication"
 )
+
+// RequireNoOmittedRows fails if an unlogged or foreign partition of target has rows of the slice.
+func RequireNoOmittedRows(ctx context.Context, options Options, target *publication.Table) error {
+	subscriber, err := sqlconn.ConnectSubscriber(ctx, options.Subscription, "", nil)
+	if err != nil {
+		return err
+	}
+	s, err := openSession(ctx, options, subscriber)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	result := s.newResult(target)
+	if _, err = s.newComparison(ctx, target, result); result.OmittedCount > 0 {
+		return fmt.Errorf("table %s lacks %d rows: %s", result.Table, result.OmittedCount, result.Note)
+	}
+	return err
+}
 
 // countOmittedRows sets Result.OmittedCount. Those rows are not compared, because no change would follow a repaired one.
 func (c *comparison) countOmittedRows(ctx context.Context, target *publication.Table) error {
