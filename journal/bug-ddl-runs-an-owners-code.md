@@ -21,7 +21,7 @@ needs (`owners/partition_of_applier_blocks_type_change`, `owners/type_of_new_sch
 in a table of a privileged owner. A statement now lists its new types, and if a less privileged role controls their code, it is confined or refused as the table's writes will be.
 That replaced the search for any domain with such code. The first two scenarios of `ddl_code.txt` show it.
 
-**Limit.** A table with functions still blocks if its owner lacks such a privilege.
+**Limit.** A table with functions still blocks if its owner lacks such a privilege, other than on a schema of the applier.
 
 **A stop without a remedy.** An independent test of clients, by a model (`new_table_with_domain_of_application_role_blocks`), found that a new table with such a domain stopped
 without repair SQL, and was rolled back. A new table now passes to the domain's owner if that role owns a replicated table and may create tables in the schema,
@@ -32,3 +32,11 @@ That test also found repair SQL that failed for a new partition in a new schema 
 (`replaced_table_with_domain_gets_failing_repair_sql`). It now creates the schema with a grant, or renames the former table. `ddl_code.txt` has both.
 
 `verify` gave a query the user's `search_path` if an index called a function, even where a less privileged role could create objects in it. It now uses the path of a copy.
+
+**New schemas.** A partition, a moved table or a type in a schema that the applier had created still stopped a table with functions. Its owner now gets `USAGE` on a schema of the applier's role
+that has no function, and no local table on which that owner has a privilege. `CREATE` is granted only around `ALTER TABLE ... OWNER`. Granting at `CREATE SCHEMA` was rejected:
+it would admit every owner, and miss the schemas of earlier releases.
+
+**New columns.** An independent test of applications, by a model (`domain_column_blocks_created_table`), found that a table which the applier had created stopped at a later column of such a domain.
+The table now passes to the domain's owner under the conditions for a new one, if it is empty or that role may read it, and has no local column, trigger or row security.
+Otherwise the role would gain rows by creating a type, so the stop and its repair SQL remain. `owner_schemas.txt` has these cases.

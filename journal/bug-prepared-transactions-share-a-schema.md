@@ -1,4 +1,4 @@
-# Two prepared transactions contend for a new schema (open)
+# Two prepared transactions contend for a new schema
 
 **Found by.** An independent test of the documented exceptions, by a model (`known/prepared_transactions_contend_for_new_schema`).
 
@@ -10,3 +10,9 @@
 the schema, so one remained after a rollback, and the scenario "schema and types change while only prepared tables use them" failed.
 
 **Rejected.** Dropping such a schema after the rollback. Readers would see the schema of every prepared `CREATE SCHEMA` before its commit, whereas the wait is explicit and ends by itself.
+
+**Fix.** The wait itself is the proof: if two transactions in doubt need the schema, neither has created it. The applier rolls back the first, commits the schema, and prepares both.
+
+**Test.** `entering_objects.txt`.
+
+**Cost.** The first transaction is prepared twice. Two that need the same missing type still wait for a verdict.

@@ -14,3 +14,5 @@ After `ADD ATTRIBUTE ... CASCADE`, the repair SQL failed with "cannot add column
 **Test.** Two scenarios of `missed_ddl.txt`.
 
 **Cost.** None.
+
+If a published column also had the type, the repair SQL repeated `ADD ATTRIBUTE` or `RENAME ATTRIBUTE`, which failed. It now has `CASCADE`; a third scenario runs it.

@@ -22,4 +22,5 @@ has repair SQL that drops it (`dropped_index_rejects_later_rows`). It is not dro
 
 **The domain remains a stop.** A domain that enters the slice with a constraint that the publisher lacks may have lost it there, or the subscriber's owner may have added it.
 Both give the same definitions, and a relay that starts after the drop cannot know of it. Dropping it would remove the owner's constraints, which several scenarios of `privileges.txt` create.
-The conflict names the constraint, and a scenario shows that dropping it resumes the subscription.
+Dropping it only once a row violates it was rejected too, since that is when an owner relies on it.
+The conflict therefore has repair SQL that drops the constraint, which a scenario runs.

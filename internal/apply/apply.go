@@ -59,6 +59,7 @@ type applier struct {
 	memory             order.Memory
 	lockTimeouts       lockTimeoutPolicy
 	lockOrder          lockOrder
+	sharedNamespace    string
 	catalogLocks       catalogLockState
 	subscriberTimeline subscriberTimeline
 	files              fileChecker

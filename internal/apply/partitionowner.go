@@ -1,29 +1,61 @@
 package apply
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+
+	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
 
 // A partition has its parent's constraints, indexes and triggers, whose functions the parent's owner controls. They run as
 // the owner of the partition, so that must not be a more privileged role.
 
-// ownerTransferSQL selects the statement that gives the table named $2 the less privileged owner of the table $1, or "" if the
-// role may not do so, or the table exists and is not its own. Under FORCE ROW LEVEL SECURITY the transfer would show the owner its rows.
-const ownerTransferSQL = `SELECT CASE WHEN NOT relforcerowsecurity AND NOT pg_has_role(relowner, current_user, 'USAGE')
+// ownerTransferSQL selects the less privileged owner of the table $3 if the applier's role may give it the table named $2, which must be
+// missing or its own. It also selects the privileges that this owner lacks for that on the schema $4, and whether it may get them.
+// Under FORCE ROW LEVEL SECURITY the transfer would show the owner its rows.
+const ownerTransferSQL = `SELECT c.relowner::regrole::text, lacks_usage, lacks_create, CASE WHEN lacks_usage OR lacks_create THEN ` + isGrantableSchemaSQL + ` ELSE true END
+	FROM pg_class c, pg_namespace n, LATERAL (SELECT NOT has_schema_privilege(c.relowner, n.oid, 'USAGE'),
+		NOT current_setting('is_superuser')::bool AND NOT has_schema_privilege(c.relowner, n.oid, 'CREATE')) privileges (lacks_usage, lacks_create)
+	WHERE c.oid = $3 AND nspname = $4::text::name AND NOT relforcerowsecurity AND NOT pg_has_role(relowner, current_user, 'USAGE')
 		AND pg_has_role(relowner, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END) AND pg_has_role(relowner, 'USAGE')
-		AND (current_setting('is_superuser')::bool OR has_schema_privilege(relowner, $3::text, 'CREATE')) AND has_schema_privilege(relowner, $3::text, 'USAGE')
-		AND (SELECT pg_get_userbyid(relowner) = current_user FROM pg_class WHERE oid = to_regclass($2)) IS NOT FALSE
-	THEN format('ALTER TABLE %s OWNER TO %s', $2::text, relowner::regrole) ELSE '' END FROM pg_class WHERE oid = $1`
+		AND (SELECT pg_get_userbyid(relowner) = current_user FROM pg_class WHERE oid = to_regclass($2)) IS NOT FALSE`
+
+// buildOwnerTransfer returns the SQL that gives the applier's table name the owner of ownedTable, or "". It grants privileges
+// on the schema only if ownedTable or newTypes call functions.
+func (e *ddlRunner) buildOwnerTransfer(ownedTable pg.OID, name schema.TableName, newTypes []string) (string, error) {
+	var owner string
+	var lacksUsage, lacksCreate, isPossible bool
+	err := e.store.Conn.QueryRow(e.sessionContext, ownerTransferSQL, e.store.ID, name.Quote(), ownedTable, name.Namespace).Scan(&owner, &lacksUsage, &lacksCreate, &isPossible)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return "", nil
+	}
+	if isPossible && (lacksUsage || lacksCreate) {
+		isPossible, err = e.callsFunctions(ownedTable, newTypes)
+	}
+	if !isPossible || err != nil {
+		return "", err
+	}
+	sql, namespace := "ALTER TABLE "+name.Quote()+" OWNER TO "+owner, pg.QuoteIdentifier(name.Namespace)
+	if lacksCreate {
+		sql = fmt.Sprintf("GRANT CREATE ON SCHEMA %s TO %s; %s; REVOKE CREATE ON SCHEMA %[1]s FROM %[2]s", namespace, owner, sql)
+	}
+	if lacksUsage {
+		sql = fmt.Sprintf("GRANT USAGE ON SCHEMA %s TO %s; %s", namespace, owner, sql)
+	}
+	return sql, nil
+}
 
 // listOwnerTransfer returns the statement, if any, that gives a table of the applier the owner of its new parent.
 func (e partitionEditor) listOwnerTransfer(parent *ddl.Table, name schema.TableName) ([]string, error) {
-	var sql string
-	if err := e.store.Conn.QueryRow(e.sessionContext, ownerTransferSQL, parent.OID, name.Quote(), name.Namespace).Scan(&sql); sql == "" {
+	sql, err := e.buildOwnerTransfer(parent.OID, name, nil)
+	if sql == "" {
 		return nil, err
 	}
 	return []string{sql}, nil

@@ -161,6 +161,9 @@ func (e schemaEditor) applyTableChange(change *schema.TableChange, allChanges []
 		return err
 	}
 	changed.isEditable = true
+	if err = e.grantSchemaUsage(table.OID, nil); err != nil {
+		return err
+	}
 	if err = columnEditor(e).nameColumns(change, changed); err != nil {
 		return err
 	}

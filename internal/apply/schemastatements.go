@@ -112,10 +112,24 @@ func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 	if statement.ConcurrentIndex != "" {
 		return e.store.AddPendingStatement(e.sessionContext, statement.ConcurrentIndex, statement.SQL)
 	}
+	if statement.NewTypes != nil {
+		if err := e.transferAlteredTable(statement.AlteredTable, statement.NewTypes); err != nil {
+			return err
+		}
+		if err := e.grantSchemaUsage(statement.AlteredTable, statement.NewTypes); err != nil {
+			return err
+		}
+	}
 	if statement.IsConversion {
 		return e.executeConversion(statement)
 	}
+	if statement.CreatedNamespace != "" && statement.CreatedNamespace == *e.schema.sharedNamespace {
+		return e.commitSharedNamespace()
+	}
 	ignoredErr, err := e.executeScan(statement)
+	if err != nil {
+		e.schema.failedNamespace = statement.CreatedNamespace
+	}
 	if err == nil && !statement.IsInternal {
 		e.logStatement(statement.SQL, ignoredErr)
 	}

@@ -11,12 +11,46 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// ownedTableSQL selects a replicated table of the subscription $1 that the role $2 owns, if that may create tables in the schema $3.
+// ownedTableSQL selects a replicated table of the subscription $1 that the role $2 owns, if that may create tables in the schema $3, or schemas.
 const ownedTableSQL = `SELECT c.oid FROM pgfanout.replicated_tables JOIN pg_class c ON c.oid = table_oid
-	WHERE subscription_id = $1 AND pg_get_userbyid(relowner) = $2::text AND has_schema_privilege(relowner, $3::text, 'CREATE') ORDER BY relforcerowsecurity LIMIT 1`
+	WHERE subscription_id = $1 AND pg_get_userbyid(relowner) = $2::text
+	AND (has_schema_privilege(relowner, $3::text, 'CREATE') OR has_database_privilege(relowner, current_database(), 'CREATE')) ORDER BY relforcerowsecurity LIMIT 1`
 
-// transferToTypeOwner gives a table that has just been created to the less privileged role whose code its types call, if that role owns a
-// replicated table and may create tables in the schema. It could then also have received the rows by creating the table itself (store.Store.IsOwnerTrusted).
+// transferableTreeSQL selects the table $2 and its partitions, if the subscription $1 has created that table and its columns
+// other than $4, the applier's role still owns them, and they have no other parent, no child, no row security and no trigger.
+const transferableTreeSQL = `WITH tree AS (SELECT * FROM pg_class WHERE oid = ANY ($2::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree($2::oid))))
+	SELECT oid FROM tree WHERE EXISTS (SELECT FROM pgfanout.owned_objects WHERE subscription_id = $1 AND table_oid = $2::oid AND state = 'created')
+	AND NOT EXISTS (SELECT FROM tree WHERE pg_get_userbyid(relowner) <> current_user OR relrowsecurity
+			OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tree.oid AND NOT tgisinternal)
+		UNION ALL SELECT FROM pg_inherits WHERE inhrelid = $2::oid OR inhparent = $2::oid AND inhrelid NOT IN (SELECT oid FROM tree)
+		UNION ALL SELECT FROM pg_attribute WHERE attrelid = $2::oid AND attnum > 0 AND NOT attisdropped
+			AND attname <> ALL ($4::text[]::name[]) AND attnum NOT IN (SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $2::oid))`
+
+// findTypeOwner returns the less privileged role whose code typeNames would call in a table, and a replicated table of that role.
+// ownedTable is 0 unless the role could also have received the rows by creating the table itself (store.Store.IsOwnerTrusted).
+func (e *ddlRunner) findTypeOwner(name schema.TableName, typeNames []string) (owner string, ownedTable pg.OID, err error) {
+	var table pg.OID
+	if err = e.store.Conn.QueryRow(e.sessionContext, "SELECT $1::text::regclass::oid", name.Quote()).Scan(&table); err != nil {
+		return "", 0, err
+	}
+	if owner, err = target.FindTypeOwner(e.sessionContext, e.store.Conn, table, typeNames); owner == "" {
+		return "", 0, err
+	}
+	if err = e.store.Conn.QueryRow(e.sessionContext, ownedTableSQL, e.store.ID, owner, name.Namespace).Scan(&ownedTable); errors.Is(err, pgx.ErrNoRows) {
+		err = nil
+	}
+	return owner, ownedTable, err
+}
+
+func (e *ddlRunner) transferTable(ownedTable pg.OID, name schema.TableName, typeNames []string) error {
+	sql, err := e.buildOwnerTransfer(ownedTable, name, typeNames)
+	if sql == "" {
+		return err
+	}
+	return e.executeStatement(ddl.Statement{SQL: sql})
+}
+
+// transferToTypeOwner gives a table that has just been created to the role of findTypeOwner.
 func (e *ddlRunner) transferToTypeOwner(created *schema.Table) error {
 	var typeNames []string
 	for _, column := range created.Columns {
@@ -27,23 +61,54 @@ func (e *ddlRunner) transferToTypeOwner(created *schema.Table) error {
 	if typeNames == nil {
 		return nil
 	}
-	var createdOID, ownedOID pg.OID
-	if err := e.store.Conn.QueryRow(e.sessionContext, "SELECT $1::text::regclass::oid", created.Name.Quote()).Scan(&createdOID); err != nil {
+	_, ownedTable, err := e.findTypeOwner(created.Name, typeNames)
+	if ownedTable == 0 {
 		return err
 	}
-	owner, err := target.FindTypeOwner(e.sessionContext, e.store.Conn, createdOID, typeNames)
-	if owner == "" {
+	if err = e.transferTable(ownedTable, created.Name, typeNames); err != nil {
 		return err
 	}
-	var sql string
-	err = e.store.Conn.QueryRow(e.sessionContext, ownedTableSQL, e.store.ID, owner, created.Name.Namespace).Scan(&ownedOID)
-	if err == nil {
-		err = e.store.Conn.QueryRow(e.sessionContext, ownerTransferSQL, ownedOID, created.Name.Quote(), created.Name.Namespace).Scan(&sql)
-	}
-	if errors.Is(err, pgx.ErrNoRows) {
-		return nil
-	} else if sql == "" {
+	return e.grantSchemaUsage(ownedTable, typeNames)
+}
+
+// transferAlteredTable precedes a statement that gives columns of table the types typeNames. The role of findTypeOwner gets a table that
+// the subscription has created only if that is empty or readable by the role, which could otherwise gain rows by creating a type.
+func (e *ddlRunner) transferAlteredTable(table pg.OID, typeNames []string) error {
+	name, err := e.readTableName(table)
+	if err != nil {
 		return err
 	}
-	return e.executeStatement(ddl.Statement{SQL: sql})
+	owner, ownedTable, err := e.findTypeOwner(name, typeNames)
+	if ownedTable == 0 {
+		return err
+	}
+	publishedNames := []string{}
+	for _, change := range e.changes {
+		if change.After != nil {
+			for _, column := range change.After.Table.Columns {
+				publishedNames = append(publishedNames, column.Name)
+			}
+		}
+	}
+	var members []pg.OID
+	var isReadable bool
+	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT ARRAY("+transferableTreeSQL+"), has_table_privilege($3::text::name, $2::oid, 'SELECT')",
+		e.store.ID, table, owner, publishedNames).Scan(&members, &isReadable)
+	if len(members) == 0 {
+		return err
+	}
+	if !isReadable {
+		if hasRows, err := e.hasRowsIn(table, name.Quote()); hasRows || err != nil {
+			return err
+		}
+	}
+	for _, member := range members {
+		if name, err = e.readTableName(member); err == nil {
+			err = e.transferTable(ownedTable, name, typeNames)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

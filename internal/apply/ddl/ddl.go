@@ -46,6 +46,8 @@ type Statement struct {
 	AlteredTable pg.OID
 	// CreatedTable is the change whose table the statement creates, or nil.
 	CreatedTable *schema.TableChange
+	// CreatedNamespace is the schema that the statement creates, or "".
+	CreatedNamespace string
 	// NeedsNewRows marks a conversion whose USING clause on the publisher may have changed the values.
 	NeedsNewRows bool
 	// IsInternal marks a statement on the subscription's own records, which no script or log shows.
@@ -124,7 +126,7 @@ func (g *Generator) addCopyReason(copyReason CopyReason) {
 func (g *Generator) createNamespace(name string) {
 	if _, exists := g.Catalog.Namespaces[name]; !exists {
 		g.Catalog.Namespaces[name] = 0
-		g.addStatement("CREATE SCHEMA %s", pg.QuoteIdentifier(name))
+		g.addStatement("CREATE SCHEMA %s", pg.QuoteIdentifier(name)).CreatedNamespace = name
 	}
 }
 

@@ -113,7 +113,7 @@ func (g *Generator) renameFields(change *schema.TableChange, before, after *sche
 	for index, field := range after.Fields[:min(len(before.Fields), len(after.Fields))] {
 		position := slices.Index(existing.Fields, before.Fields[index].Name)
 		if field.Type != nil && position >= 0 && !slices.Contains(existing.Fields, field.Name) && g.mayAlterType(change, after) {
-			g.addStatement("ALTER TYPE %s RENAME ATTRIBUTE %s TO %s", existing.Name.Quote(), pg.QuoteIdentifier(existing.Fields[position]), pg.QuoteIdentifier(field.Name))
+			g.alterComposite(existing, "RENAME ATTRIBUTE "+pg.QuoteIdentifier(existing.Fields[position])+" TO "+pg.QuoteIdentifier(field.Name))
 			existing.Fields[position] = field.Name
 			g.TypesWithRenamedFields = append(g.TypesWithRenamedFields, existing)
 		}
@@ -132,10 +132,8 @@ func (g *Generator) alterFields(change *schema.TableChange) {
 			isDropped := index < len(before.Fields) && field.Type == nil && before.Fields[index].Type != nil
 			switch {
 			case isAdded && g.mayAlterType(change, after):
-				column := schema.Column{Name: field.Name, Type: field.Type, TypeModifier: field.TypeModifier}
-				g.createTypes(change.After, column)
-				g.addStatement("ALTER TYPE %s ADD ATTRIBUTE %s", existing.Name.Quote(), formatColumn(column))
-				existing.Fields = append(existing.Fields, field.Name)
+				g.createTypes(change.After, schema.Column{Type: field.Type})
+				g.addField(existing, field)
 			case isDropped && g.FollowsAll && slices.Contains(existing.Fields, before.Fields[index].Name) && g.mayAlterType(change, after):
 				g.ReducedTypes = append(g.ReducedTypes, existing)
 				g.addStatement("ALTER TYPE %s DROP ATTRIBUTE IF EXISTS %s", existing.Name.Quote(), pg.QuoteIdentifier(before.Fields[index].Name))
@@ -157,8 +155,41 @@ func (g *Generator) createTypes(version *schema.SliceTable, columns ...schema.Co
 			g.createType(version, t)
 		case hasOtherBaseType(existing, t):
 			g.ConflictingTypes = append(g.ConflictingTypes, existing)
+		case existing.Kind == schema.KindComposite && existing == g.Catalog.FindOwnedType(t):
+			g.addMissedFields(existing, t)
 		}
 	}
+}
+
+// addMissedFields adds the last fields of t if existing has exactly the others. The stream omits the changes of a type outside the slice.
+func (g *Generator) addMissedFields(existing *Type, t *schema.Type) {
+	fields := listFields(t)
+	count := min(len(existing.Fields), len(fields))
+	if slices.EqualFunc(existing.Fields, fields[:count], func(name string, field schema.Field) bool { return name == field.Name }) {
+		for _, field := range fields[count:] {
+			g.addField(existing, field)
+		}
+	}
+}
+
+func (g *Generator) addField(existing *Type, field schema.Field) {
+	g.alterComposite(existing, "ADD ATTRIBUTE "+formatField(field))
+	existing.Fields = append(existing.Fields, field.Name)
+}
+
+// alterComposite leaves it to an operator's script to change the typed tables of existing too.
+func (g *Generator) alterComposite(existing *Type, action string) {
+	statement := g.addStatement("ALTER TYPE %s %s", existing.Name.Quote(), action)
+	statement.ScriptSQL = statement.SQL + " CASCADE"
+}
+
+// listFields omits the dropped fields of t.
+func listFields(t *schema.Type) []schema.Field {
+	return slices.DeleteFunc(slices.Clone(t.Fields), func(field schema.Field) bool { return field.Type == nil })
+}
+
+func formatField(field schema.Field) string {
+	return pg.QuoteIdentifier(field.Name) + " " + FormatType(field.Type, field.TypeModifier)
 }
 
 // hasOtherBaseType reports whether existing is a domain that could alter the values of the publisher's.
@@ -188,10 +219,7 @@ func (g *Generator) createType(version *schema.SliceTable, t *schema.Type) {
 	case schema.KindDomain:
 		g.addStatement("CREATE DOMAIN %s AS %s", name, FormatType(t.Element, t.BaseModifier))
 	case schema.KindComposite:
-		fields := slices.DeleteFunc(slices.Clone(t.Fields), func(field schema.Field) bool { return field.Type == nil })
-		g.addStatement("CREATE TYPE %s AS (%s)", name, joinFormatted(fields, ", ", func(field schema.Field) string {
-			return pg.QuoteIdentifier(field.Name) + " " + FormatType(field.Type, field.TypeModifier)
-		}))
+		g.addStatement("CREATE TYPE %s AS (%s)", name, joinFormatted(listFields(t), ", ", formatField))
 	case schema.KindRange:
 		options := "subtype = " + FormatType(t.Element, -1)
 		for _, other := range version.Table.ListTypes() {

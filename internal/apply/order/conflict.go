@@ -15,6 +15,7 @@ import (
 //   - If the transaction was prepared before the entry, out of order, it is rolled back.
 //   - If the entry commits DDL, the transaction is released and withheld: the session applies only that entry. The
 //     session after it begins by preparing the transaction again.
+//   - If the transaction would not take the lock a second time, it is released and prepared again.
 //   - Otherwise the transaction is contended, and so is the entry if it is a PREPARE. Every later change can
 //     have the same conflict. The subscription stops until the relay has a verdict, and then defers that transaction.
 
@@ -102,6 +103,8 @@ func (s *Sequencer) resolveConflict(conflict *LockConflict) error {
 		s.withholdPrepares(s.header, conflict.BlockingLSNs)
 	case s.header.Kind == entry.Prepare && conflict.HasDDL && s.isDue(s.header.LSN):
 		s.withholdPrepares(m.dueVerdict, conflict.BlockingLSNs)
+	case conflict.IsAvoidable:
+		m.blockingLSNs = conflict.BlockingLSNs
 	case s.involvesEarlyLocks(conflict):
 		s.releaseEarlyLocks()
 	case s.header.Kind == entry.Copy || !s.addContended(conflict.BlockingLSNs):

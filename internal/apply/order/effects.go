@@ -116,6 +116,7 @@ func (e *EntryError) Unwrap() error { return e.Cause }
 type LockConflict struct {
 	BlockingLSNs []pg.LSN
 	HasDDL       bool  // the entry does more than change rows
+	IsAvoidable  bool  // the blocking transactions do not take the lock if they are prepared again
 	Cause        error // stops the subscription
 }
 
