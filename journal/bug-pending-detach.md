@@ -10,7 +10,7 @@ Found by an independent test of the decoder, by a model: `decoder/pending_detach
 from the statement's first transaction on. The usual removal follows, also in copies and in `verify`. If a transaction had been prepared with rows of the
 partition in the root, its verdict holds the stream, and it is delivered without them.
 
-A subscriber that keeps the partition's rows (`removed_partitions = "keep"`, or no `delete`) still follows the second transaction. Open transactions can
+A subscriber that keeps the partition's rows (`removed_partitions = "keep"`, no `delete`, or [as a table](bug-concurrent-detach-loses-commit.md)) still follows the second transaction. Open transactions can
 write the partition through the root until then, and WAL does not tell those rows from direct writes, so it receives both.
 
 **Rejected.** Removing the partition at the first step for everyone: a subscriber that keeps the rows would silently lose those commits in an ordinary

@@ -9,7 +9,8 @@ import (
 
 // DETACH PARTITION CONCURRENTLY hides a partition from its ancestors in a first transaction. The second one waits for the
 // transactions that may still write it through them, and may never run. WAL does not tell their rows from direct writes.
-// A subscriber that keeps the partition's rows needs those, and so follows the second transaction. Any other follows the first.
+// A subscriber that keeps the partition's rows, in its root or in a target that leaves the slice, needs those, and so follows the
+// second transaction. Any other follows the first.
 
 // ViewState returns a state of the log as it is in force for a subscription, whose filters and slices must start from it.
 func ViewState(state *schema.State, publications []string, keepsPartitions bool) *schema.State {
@@ -18,8 +19,12 @@ func ViewState(state *schema.State, publications []string, keepsPartitions bool)
 	}
 	return state.DetachPending(func(logged *schema.State, partition schema.Relation) bool {
 		selected, _ := selectPublications(logged, publications)
-		actions := collectTreeActions(logged, selected, logged.Relations.Get(partition.Parent))
-		return actions == 0 || actions&schema.ActionDelete != 0
+		parent := logged.Relations.Get(partition.Parent)
+		actions := collectTreeActions(logged, selected, parent)
+		partition.Parent = 0
+		staysPublished := actions&^collectTreeActions(logged, selected, partition) == 0
+		isBelowTarget := len(resolveMembership(logged, selected, parent).publications) > 0
+		return actions == 0 || actions&schema.ActionDelete != 0 && (isBelowTarget || staysPublished)
 	})
 }
 
