@@ -113,10 +113,8 @@ func (t *Table) PlanPairing(change *schema.TableChange, rewrite store.SourceExpr
 			pairing.KeyState = KeyUnchanged
 		}
 	}
-	// Without a USING clause, converting a column to its own type would have no purpose.
-	hasComputedKey := slices.ContainsFunc(key, func(column schema.Column) bool { return isConverted(change, column) && !hasChangedType(change, column) })
 	for index, column := range pairing.KeptColumns {
-		if !t.IsColumnReplicated(column) || hasComputedKey {
+		if !t.IsColumnReplicated(column) {
 			pairing.localIndexes = append(pairing.localIndexes, index)
 		}
 	}
@@ -249,7 +247,7 @@ func formatDigest(values []string) string {
 // would give other values. It evaluates unpairedSQL if a row with values has vanished while another has appeared, or if
 // the uncertain rows of a group have different values. It evaluates ambiguousSQL if rows with different values have the same
 // listConstantValues. No value shows whether those have moved, and neither does their order, which differs between servers.
-// Retired columns count there only if the key is known to have a USING clause, because a plain widening would stop too.
+// Retired columns do not count there, because a conversion that changes no key would stop too.
 func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, unpairedSQL, ambiguousSQL string) string {
 	formatInsert := func(names []string, values, source string) string {
 		list := ""
