@@ -52,11 +52,13 @@ func DropUnusedExecutors(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-// AcceptTable makes the next CheckTableFiles take a replicated table as complete. The rows that the transaction has
+// AcceptTable makes the next CheckTableFiles take a replicated table, or one that has replaced it, as complete. The rows that the transaction has
 // inserted into its partitions count as the subscription's.
 func (id ID) AcceptTable(ctx context.Context, conn *pgx.Conn, table schema.TableName) error {
-	_, err := conn.Exec(ctx, `SELECT pgfanout.accept_table(table_oid), pgfanout.record_all_written_partitions()
-		FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2::text::regclass`, id, table.Quote())
+	_, err := conn.Exec(ctx, `SELECT pgfanout.accept_table(c.oid), pgfanout.record_all_written_partitions()
+		FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = $2::text::regclass
+			AND (EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = c.oid)
+				OR EXISTS (SELECT FROM pgfanout.table_files WHERE (subscription_id, namespace_name, table_name) = ($1, nspname, relname)))`, id, table.Quote())
 	return err
 }
 

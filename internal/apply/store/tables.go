@@ -95,6 +95,6 @@ func (s *Store) RequireNoLocalPartition(ctx context.Context, root pg.OID, condit
 
 // AcceptPartition excludes a table that has only replicated rows from HasLocalPartition.
 func (s *Store) AcceptPartition(ctx context.Context, name schema.TableName) error {
-	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.accepted_partitions VALUES ($1::text::pg_catalog.regclass)", name.Quote())
+	_, err := s.Conn.Exec(ctx, "SELECT pgfanout.accept_partition($1::text::pg_catalog.regclass)", name.Quote())
 	return err
 }

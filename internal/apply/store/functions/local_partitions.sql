@@ -2,6 +2,7 @@
 --
 -- A leaf is accepted if the subscription has created it or has written its first row, or if a copy or an operator has confirmed
 -- its rows. That record commits with the rows, so a committed row in any other leaf was there before the subscription wrote it.
+-- The record expires when the subscriber attaches the leaf again, because a detached table is the subscriber's to write.
 
 -- Whether a leaf has a row that satisfies condition, among the first row_limit. It is true if the role may not find out.
 CREATE OR REPLACE FUNCTION pgfanout.has_partition_rows(root regclass, leaf regclass, condition text, row_limit bigint DEFAULT NULL) RETURNS boolean LANGUAGE plpgsql
@@ -30,21 +31,65 @@ CREATE OR REPLACE FUNCTION pgfanout.format_committed_row_condition() RETURNS tex
         '(SELECT pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::text::int8)')
 $$;
 
+-- Orders XIDs as age() does, but an XID that is more than 2^31 transactions old does not count as the latest.
+CREATE OR REPLACE FUNCTION pgfanout.get_unsigned_age(measured_xid xid) RETURNS bigint LANGUAGE sql STABLE AS $$
+    SELECT (pg_catalog.age(measured_xid)::int8 + 1000000) & 4294967295
+$$;
+
+-- Whether a leaf was accepted after it was last attached below its replicated table. The attachments of pg_upgrade, which precede
+-- the creation of every index, do not count.
+CREATE OR REPLACE FUNCTION pgfanout.has_current_acceptance(leaf regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    acceptance_age constant bigint := (SELECT pg_catalog.min(pgfanout.get_unsigned_age(xmin)) FROM pgfanout.accepted_partitions WHERE table_oid = leaf);
+    attachment_age bigint;
+    ancestor regclass := leaf;
+BEGIN
+    IF acceptance_age IS NULL THEN RETURN false; END IF;
+    WHILE ancestor IS NOT NULL AND NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid = ancestor) LOOP
+        SELECT inhparent, pgfanout.get_unsigned_age(xmin) INTO ancestor, attachment_age FROM pg_catalog.pg_inherits WHERE inhrelid = ancestor;
+        IF attachment_age < acceptance_age AND attachment_age < (SELECT pgfanout.get_unsigned_age(xmin) FROM pg_catalog.pg_index
+            WHERE indrelid = 'pgfanout.positions'::regclass AND indisprimary)
+        THEN
+            RETURN false;
+        END IF;
+    END LOOP;
+    RETURN true;
+END $$;
+
+-- format_committed_row_condition without the rows that precede an expired acceptance of the leaf.
+CREATE OR REPLACE FUNCTION pgfanout.format_unconfirmed_row_condition(leaf regclass, OUT condition text) LANGUAGE plpgsql AS $$
+BEGIN
+    condition := pgfanout.format_committed_row_condition();
+    condition := pg_catalog.concat(condition, (SELECT pg_catalog.format(' AND pg_catalog.age(xmin) BETWEEN -1000000 AND ((pg_catalog.age(%L::pg_catalog.xid)::int8 + 1000000) & 4294967295) - 1000001', xmin)
+        FROM pgfanout.accepted_partitions WHERE table_oid = leaf ORDER BY pgfanout.get_unsigned_age(xmin) LIMIT 1));
+    RAISE EXCEPTION 'release the locks, which a prepared transaction would keep';
+EXCEPTION WHEN raise_exception THEN
+END $$;
+
 -- The state of a leaf: 'accepted', also if it is or was a table of a subscription; 'shared' if it had other rows when
 -- a subscription first inserted into it; or 'undecided'.
 CREATE OR REPLACE FUNCTION pgfanout.get_partition_state(leaf regclass, OUT leaf_state text) LANGUAGE plpgsql AS $$
 BEGIN
-    leaf_state := CASE WHEN EXISTS (SELECT FROM pgfanout.accepted_partitions WHERE table_oid = leaf) OR EXISTS (SELECT FROM pgfanout.owned_objects WHERE table_oid = leaf)
+    leaf_state := CASE WHEN pgfanout.has_current_acceptance(leaf) OR EXISTS (SELECT FROM pgfanout.owned_objects WHERE table_oid = leaf)
             OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid = leaf) THEN 'accepted'
         WHEN EXISTS (SELECT FROM pgfanout.shared_partitions WHERE table_oid = leaf) THEN 'shared' ELSE 'undecided' END;
     RAISE EXCEPTION 'release the locks, which a prepared transaction would keep';
 EXCEPTION WHEN raise_exception THEN
 END $$;
 
+-- Declares that the present rows of a leaf are the publisher's.
+CREATE OR REPLACE FUNCTION pgfanout.accept_partition(leaf regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM pgfanout.shared_partitions WHERE table_oid = leaf;
+    INSERT INTO pgfanout.accepted_partitions VALUES (leaf);
+EXCEPTION WHEN raise_exception THEN -- the subtransaction has a later XID than an attachment in the same transaction
+    RAISE;
+END $$;
+
 -- Declares that the present rows in the partitions of a table are the publisher's. An empty partition stays undecided.
 CREATE OR REPLACE FUNCTION pgfanout.accept_partitions(root regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO pgfanout.accepted_partitions SELECT member FROM pgfanout.list_descendants(root)
+    PERFORM pgfanout.accept_partition(member) FROM pgfanout.list_descendants(root)
     WHERE CASE WHEN pg_catalog.pg_partition_root(root) IS NULL OR pgfanout.get_partition_state(member) = 'accepted' THEN false ELSE pgfanout.has_partition_rows(root, member, 'true') END;
 END $$;
 
@@ -58,7 +103,7 @@ BEGIN
     LOOP
         CONTINUE WHEN pgfanout.get_partition_state(leaf) <> 'undecided';
         BEGIN
-            IF pgfanout.has_partition_rows(root, leaf, pgfanout.format_committed_row_condition()) THEN
+            IF pgfanout.has_partition_rows(root, leaf, pgfanout.format_unconfirmed_row_condition(leaf)) THEN
                 INSERT INTO pgfanout.shared_partitions VALUES (leaf);
             ELSIF pgfanout.has_partition_rows(root, leaf, 'true') THEN
                 INSERT INTO pgfanout.accepted_partitions VALUES (leaf);
@@ -87,7 +132,7 @@ END $$;
 
 -- The condition for the rows that show a leaf to be the subscriber's own.
 --
--- For an accepted or unrecorded leaf, those are the rows that it had when it was attached. That is unknown after pg_upgrade, which
+-- For an unrecorded leaf, those are the rows that it had when it was attached. That is unknown after pg_upgrade, which
 -- attaches all partitions before it creates any index, and after a restore in one transaction. An applier of an earlier release attached
 -- a new partition in the subtransaction that created its row type, and inserted rows outside it, under an earlier XID.
 CREATE OR REPLACE FUNCTION pgfanout.format_local_row_condition(leaf regclass, attachment_xid xid, OUT condition text) LANGUAGE plpgsql AS $$
@@ -95,10 +140,9 @@ DECLARE
     earlier_condition constant text := pg_catalog.format('pg_catalog.age(xmin) >= pg_catalog.age(%L::pg_catalog.xid)', attachment_xid);
     index_xid xid;
 BEGIN
-    condition := pgfanout.format_committed_row_condition();
+    condition := pgfanout.format_unconfirmed_row_condition(leaf);
     index_xid := (SELECT xmin FROM pg_catalog.pg_index WHERE indrelid = 'pgfanout.positions'::regclass AND indisprimary);
-    condition := CASE WHEN pgfanout.get_partition_state(leaf) = 'accepted'
-        THEN CASE WHEN pg_catalog.age(attachment_xid) < pg_catalog.age(index_xid) THEN earlier_condition ELSE 'false' END
+    condition := CASE WHEN pgfanout.get_partition_state(leaf) = 'accepted' THEN 'false'
         WHEN NOT EXISTS (SELECT FROM pgfanout.unrecorded_partitions WHERE table_oid = leaf) THEN condition
         WHEN attachment_xid = index_xid THEN 'false'
         WHEN EXISTS (SELECT FROM pg_catalog.pg_depend
@@ -160,8 +204,8 @@ CREATE OR REPLACE FUNCTION pgfanout.require_no_local_partition(root regclass, co
 BEGIN
     PERFORM pgfanout.raise_table_failure('retained_rows', root, 'the publisher has replaced or removed all rows of it or of a partition, but the subscriber has attached the partition '
             || (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, leaf, 0)).identity || ' with rows that may be its own',
-        pg_catalog.format('SELECT pgfanout.accept_partitions(%s::oid)', root::oid)) FROM pgfanout.find_local_partition(root, condition, counterpart) leaf WHERE leaf IS NOT NULL;
+        pg_catalog.format('SELECT pgfanout.accept_partition(%s::oid)', leaf::oid)) FROM pgfanout.find_local_partition(root, condition, counterpart) leaf WHERE leaf IS NOT NULL;
     -- Only the subscription's rows follow in a leaf that the subscriber has emptied.
-    INSERT INTO pgfanout.accepted_partitions SELECT member FROM pgfanout.list_descendants(root)
+    PERFORM pgfanout.accept_partition(member) FROM pgfanout.list_descendants(root)
     WHERE condition = 'true' AND pgfanout.get_partition_state(member) = 'shared';
 END $$;
