@@ -14,3 +14,8 @@ quarter of the outage so far, up to 30 s. The limit ends as soon as the server c
 **Test:** `TestAttemptsBehindACatalogLockLeaveFewBackends`. Without the fix, 60 attempts left 60 backends.
 
 **Cost:** A lock that lasts still gains two backends a minute for each relay. If a proxy keeps the dead sockets open, reconnecting can take that interval.
+
+## The applier's attempts
+
+An independent test of that fix, by a model, found the same on a subscriber (`ingest/applier_attempts_exhaust_subscriber_connections`), because only
+the hosts of a publisher had the limiter. Each subscriber database now has one too, at the same cost. See `TestAttemptsBehindACatalogLockLeaveFewSubscriberBackends`.

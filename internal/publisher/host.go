@@ -35,7 +35,7 @@ var sessionSettings = sqlconn.Settings{
 type Host struct {
 	dsn      string
 	config   *pgx.ConnConfig
-	startups startupLimiter
+	startups sqlconn.StartupLimiter
 }
 
 func parseDSN(dsn string) (*pgx.ConnConfig, error) {
@@ -98,7 +98,7 @@ func (h *Host) Connect(ctx context.Context, overrides sqlconn.Settings) (*pgx.Co
 }
 
 func (h *Host) connectWithConfig(ctx context.Context, connConfig *pgx.ConnConfig) (conn *pgx.Conn, err error) {
-	err = h.startups.limitAttempt(&connConfig.Config, func() (err error) {
+	err = h.startups.LimitAttempt(&connConfig.Config, func() (err error) {
 		conn, err = pgx.ConnectConfig(ctx, connConfig)
 		return err
 	})
@@ -117,7 +117,7 @@ func (h *Host) buildConfig(overrides sqlconn.Settings) *pgx.ConnConfig {
 func (h *Host) connectForReplication(ctx context.Context) (conn *pgconn.PgConn, err error) {
 	connConfig := &h.reloadConfig().Config
 	sqlconn.ConfigureReplication(connConfig, sessionSettings)
-	err = h.startups.limitAttempt(connConfig, func() (err error) {
+	err = h.startups.LimitAttempt(connConfig, func() (err error) {
 		conn, err = pgconn.ConnectConfig(ctx, connConfig)
 		return err
 	})

@@ -5,21 +5,37 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/config"
 	"pgfanout/testbed/pgserver"
 )
 
 func TestAttemptsBehindACatalogLockLeaveFewBackends(t *testing.T) {
 	t.Parallel()
-	const attemptCount = 60
 	server := pgserver.StartForTest(t, pgserver.Options{})
 	hosts, err := ParseHosts(server.GetDSN("postgres"))
 	requireEqual(t, "hosts", 1, len(hosts), err)
+	requireLimitedAttempts(t, server, func(ctx context.Context) (*pgx.Conn, error) { return hosts[0].Connect(ctx, nil) })
+}
+
+func TestAttemptsBehindACatalogLockLeaveFewSubscriberBackends(t *testing.T) {
+	t.Parallel()
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	requireLimitedAttempts(t, server, func(ctx context.Context) (*pgx.Conn, error) {
+		return sqlconn.ConnectSubscriber(ctx, &config.Subscription{DSN: server.GetDSN("postgres")}, "", nil)
+	})
+}
+
+func requireLimitedAttempts(t *testing.T, server *pgserver.Server, openConnection func(context.Context) (*pgx.Conn, error)) {
+	t.Helper()
+	const attemptCount = 60
 	connect := func(timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
-		conn, err := hosts[0].Connect(ctx, nil)
+		conn, err := openConnection(ctx)
 		if err == nil {
 			sqlconn.Close(conn)
 		}

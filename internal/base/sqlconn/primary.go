@@ -78,7 +78,7 @@ func ConnectPrimary(ctx context.Context, hosts []*pgx.ConnConfig) (*pgx.Conn, er
 }
 
 func connectIfPrimary(ctx context.Context, host *pgx.ConnConfig) (*pgx.Conn, error) {
-	conn, err := pgx.ConnectConfig(ctx, host)
+	conn, err := connectHost(ctx, host)
 	if err != nil {
 		return nil, err
 	}

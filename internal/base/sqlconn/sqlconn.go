@@ -52,7 +52,7 @@ func connectSubscriber(ctx context.Context, connConfig *pgx.ConnConfig) (conn *p
 	if hosts := SplitHosts(connConfig); len(hosts) > 1 {
 		conn, err = ConnectPrimary(ctx, hosts)
 	} else {
-		conn, err = pgx.ConnectConfig(ctx, connConfig)
+		conn, err = connectHost(ctx, connConfig)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to the subscriber: %w", err)

@@ -1,4 +1,4 @@
-package publisher
+package sqlconn
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
@@ -20,17 +21,30 @@ const (
 	maxAttemptInterval = 30 * time.Second
 )
 
-// startupLimiter bounds the backends that remain from failed attempts to connect. A backend that waits for a catalog lock at
+// StartupLimiter bounds the backends that remain from failed attempts to connect. A backend that waits for a catalog lock at
 // its start has no timeout and no cancel key, and ignores its socket, so retries would use up max_connections.
-type startupLimiter struct {
+type StartupLimiter struct {
 	mutex sync.Mutex // guards the fields below
 	// abandoned has the sockets that the server has not closed, since the last successful attempt.
 	abandoned              map[net.Conn]bool
 	firstAt, lastAttemptAt time.Time
 }
 
-// limitAttempt calls connect, which must use connConfig, unless too many earlier attempts still occupy the server.
-func (l *startupLimiter) limitAttempt(connConfig *pgconn.Config, connect func() error) error {
+// startupLimiters has a *StartupLimiter for each host, port and database of connectHost.
+var startupLimiters sync.Map
+
+// connectHost connects to the one host of connConfig, which it modifies.
+func connectHost(ctx context.Context, connConfig *pgx.ConnConfig) (conn *pgx.Conn, err error) {
+	limiter, _ := startupLimiters.LoadOrStore([...]any{connConfig.Host, connConfig.Port, connConfig.Database}, &StartupLimiter{})
+	err = limiter.(*StartupLimiter).LimitAttempt(&connConfig.Config, func() (err error) {
+		conn, err = pgx.ConnectConfig(ctx, connConfig)
+		return err
+	})
+	return conn, err
+}
+
+// LimitAttempt calls connect, which must use connConfig, unless too many earlier attempts still occupy the server.
+func (l *StartupLimiter) LimitAttempt(connConfig *pgconn.Config, connect func() error) error {
 	if err := l.admitAttempt(time.Now()); err != nil {
 		return err
 	}
@@ -49,7 +63,7 @@ func (l *startupLimiter) limitAttempt(connConfig *pgconn.Config, connect func() 
 	return err
 }
 
-func (l *startupLimiter) admitAttempt(now time.Time) error {
+func (l *StartupLimiter) admitAttempt(now time.Time) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.abandoned) >= maxAbandonedCount && now.Sub(l.lastAttemptAt) < min(now.Sub(l.firstAt)/attemptAgeDivisor, maxAttemptInterval) {
@@ -60,7 +74,7 @@ func (l *startupLimiter) admitAttempt(now time.Time) error {
 }
 
 // watchSocket tells the server that the client is gone, and counts the socket until the server closes it.
-func (l *startupLimiter) watchSocket(file *os.File) {
+func (l *StartupLimiter) watchSocket(file *os.File) {
 	conn, err := net.FileConn(file)
 	if err != nil {
 		return
@@ -83,7 +97,7 @@ func (l *startupLimiter) watchSocket(file *os.File) {
 	}()
 }
 
-func (l *startupLimiter) forgetSockets() {
+func (l *StartupLimiter) forgetSockets() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for conn := range l.abandoned {
