@@ -11,3 +11,9 @@ subscriber in UTF8 or in the publisher's encoding works.
 
 Two shortcuts were examined. `CREATE DEFAULT CONVERSION` on the subscriber needs a C function, and the built-in ones reject any other pair of encodings.
 Sending the bytes without conversion is right only for ASCII, and the strings inside binary values would need the same traversal to prove that.
+
+Two more designs were examined, and not built. A transcoder in the connection needs the type of each binary parameter and `COPY` field, which the
+protocol does not carry, and a wrapped socket disables the driver's channel binding. Converting only row values, on a UTF8 session, would mix two encodings in
+names, bounds, GIDs, error messages and the keys of `verify` and `repair`; one missed place would turn a refusal into wrong rows.
+
+`check` now names the remedy, as `status` does (`TestCheckNamesTheRemedyForEncodingsWithoutConversion`).

@@ -64,13 +64,16 @@ func (p *Publisher) Close(ctx context.Context) { _ = p.Conn.Close(ctx) }
 // ConnectSubscriber opens a connection to a subscriber, on which text is in the publisher's encoding.
 // It refuses the publisher's own database, so that no command changes that through a mistaken dsn.
 func (p *Publisher) ConnectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
-	conn, err := connectSubscriber(ctx, subscription, p.State.Database.Encoding)
+	conn, err := sqlconn.ConnectSubscriber(ctx, subscription, "", nil)
 	if err != nil {
 		return nil, err
 	}
 	databaseID, err := readDatabaseID(ctx, conn)
 	if err == nil && databaseID == p.databaseID {
 		err = errors.New("the subscription's dsn names the publisher's own database: set dsn to the subscriber")
+	}
+	if err == nil {
+		err = sqlconn.SetEncoding(ctx, conn, p.State.Database.Encoding)
 	}
 	if err != nil {
 		sqlconn.Close(conn)
@@ -82,10 +85,6 @@ func (p *Publisher) ConnectSubscriber(ctx context.Context, subscription *config.
 func readDatabaseID(ctx context.Context, conn *pgx.Conn) (databaseID string, err error) {
 	err = conn.QueryRow(ctx, "SELECT "+sqlconn.DatabaseIDSQL).Scan(&databaseID)
 	return databaseID, err
-}
-
-func connectSubscriber(ctx context.Context, subscription *config.Subscription, encoding string) (*pgx.Conn, error) {
-	return sqlconn.ConnectSubscriber(ctx, subscription, "", sqlconn.Settings{"client_encoding": encoding})
 }
 
 // ResolveTargets returns the tables of a subscription, like publication.ResolveSlice.

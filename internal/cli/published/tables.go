@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -80,7 +81,7 @@ func (p *Publisher) decodeTargetNames(targets []publication.Table) (names []sche
 }
 
 func listSubscriberTables(ctx context.Context, subscription *config.Subscription) ([]schema.TableName, error) {
-	conn, err := connectSubscriber(ctx, subscription, "UTF8")
+	conn, err := sqlconn.ConnectSubscriber(ctx, subscription, "", nil)
 	if err != nil {
 		return nil, err
 	}
