@@ -26,14 +26,14 @@ var errNotStarted = errors.New("the subscription has not finished its initial co
 
 // withStore runs an operator's command on the subscriber. It works whether or not an applier runs.
 func withStore(ctx context.Context, subscription *config.Subscription,
-	open func(context.Context, *pgx.Conn, string) (*store.Store, error), run func(*store.Store) error,
+	open func(context.Context, *pgx.Conn, *config.Subscription) (*store.Store, error), run func(*store.Store) error,
 ) error {
 	conn, err := connectSubscriber(ctx, subscription)
 	if err != nil {
 		return err
 	}
 	defer sqlconn.Close(conn)
-	subscriberStore, err := open(ctx, conn, subscription.Name)
+	subscriberStore, err := open(ctx, conn, subscription)
 	if err != nil {
 		return err
 	}
@@ -45,12 +45,12 @@ func withStore(ctx context.Context, subscription *config.Subscription,
 
 // Skip makes the applier skip the transaction at lsn, at which the subscription must be stopped.
 func Skip(ctx context.Context, subscription *config.Subscription, lsn pg.LSN) error {
-	return withStore(ctx, subscription, store.Find, func(s *store.Store) error { return s.Skip(ctx, lsn) })
+	return withStore(ctx, subscription, FindStore, func(s *store.Store) error { return s.Skip(ctx, lsn) })
 }
 
 // RequestCopy makes the applier replace the rows of tables, whose names are in UTF-8.
 func RequestCopy(ctx context.Context, subscription *config.Subscription, names []schema.TableName) error {
-	return withStore(ctx, subscription, store.Find, func(s *store.Store) error {
+	return withStore(ctx, subscription, FindStore, func(s *store.Store) error {
 		if err := s.Fence(ctx, 0); err != nil {
 			return err
 		}
@@ -85,7 +85,7 @@ type Progress struct {
 // failure.CodePromoted for a promoted subscriber.
 func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Progress, error) {
 	progress := &Progress{}
-	err := withStore(ctx, subscription, store.Inspect, func(s *store.Store) error {
+	err := withStore(ctx, subscription, inspectStore, func(s *store.Store) error {
 		if err := s.RequireUnpromoted(ctx); err != nil {
 			return err
 		}

@@ -124,7 +124,7 @@ func TestUpgrade(t *testing.T) {
 
 func testUpgradeFrom(t *testing.T, previousBinary string) {
 	for name, run := range map[string]func(*testing.T, *cluster){
-		"rolling": testRollingUpgrade, "backlog": testUpgradeWithBacklog, "schema changes": testSchemaChangesAcrossUpgrade,
+		"rolling": testRollingUpgrade, "backlog": testUpgradeWithBacklog, "schema changes": testSchemaChangesAcrossUpgrade, "downstream slot": testUpgradeBesideDownstreamSlot,
 		"pending copy": testUpgradeWithPendingCopy, "prepared DDL": testPreparedDDLAcrossUpgrade, "unsynced PREPARE": testUnsyncedPrepareAcrossUpgrade, "constraints and types": testConstraintsAndTypesAcrossUpgrade,
 	} {
 		t.Run(name, func(t *testing.T) {

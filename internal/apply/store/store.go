@@ -65,6 +65,11 @@ func IsInstalled(ctx context.Context, conn *pgx.Conn) (bool, error) {
 	return subscriberSchema.IsInstalled(ctx, conn)
 }
 
+// HasPendingMigration reports whether Open would create or alter tables.
+func HasPendingMigration(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	return subscriberSchema.HasPendingMigration(ctx, conn)
+}
+
 // Find returns the subscription's store, or nil if it has none. It upgrades an existing schema.
 func Find(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 	if err := requireCompleteRestore(ctx, conn); err != nil {

@@ -58,6 +58,16 @@ func (s *Schema) IsInstalled(ctx context.Context, conn *pgx.Conn) (bool, error) 
 	return hasTable(ctx, conn, s.InitialTable)
 }
 
+// HasPendingMigration reports whether Migrate would create or alter tables.
+func (s *Schema) HasPendingMigration(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	steps, err := s.listPendingSteps(ctx, conn)
+	return slices.ContainsFunc(steps, s.isRequiredMigration), err
+}
+
+func (s *Schema) isRequiredMigration(next step) bool {
+	return next.name != functionsName && !slices.Contains(s.OptionalMigrations, next.name)
+}
+
 // Migrate applies all pending steps in one transaction. If there is none it writes nothing, and so
 // does not wait for a synchronous standby.
 func (s *Schema) Migrate(ctx context.Context, conn *pgx.Conn) error {
@@ -176,8 +186,7 @@ func (s *Schema) listPendingSteps(ctx context.Context, conn *pgx.Conn) ([]step, 
 		source.WriteString(file.sql + ";\n")
 	}
 	digest, err := readFunctionDigest(ctx, conn, source.String())
-	isRequired := func(next step) bool { return !slices.Contains(s.OptionalMigrations, next.name) }
-	if slices.ContainsFunc(pending, isRequired) || digest != digests[functionsName] {
+	if slices.ContainsFunc(pending, s.isRequiredMigration) || digest != digests[functionsName] {
 		pending = append(pending, step{name: functionsName, sql: source.String()})
 	}
 	return pending, err

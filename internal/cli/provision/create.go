@@ -10,7 +10,6 @@ import (
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/apply/ddl"
-	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
@@ -44,7 +43,7 @@ func CreateTables(ctx context.Context, cfg *config.Config, subscription *config.
 	if err != nil {
 		return err
 	}
-	renamed, err := listRenamedTables(ctx, subscriber, subscription.Name, targets, plan)
+	renamed, err := listRenamedTables(ctx, subscriber, subscription, targets, plan)
 	if err != nil {
 		return err
 	}
@@ -71,8 +70,8 @@ func CreateTables(ctx context.Context, cfg *config.Config, subscription *config.
 }
 
 // listRenamedTables returns the tables of plan that the subscriber has under another name.
-func listRenamedTables(ctx context.Context, subscriber *pgx.Conn, name string, targets []publication.Table, plan *Plan) (renamed []schema.TableName, err error) {
-	subscriberStore, err := store.Find(ctx, subscriber, name)
+func listRenamedTables(ctx context.Context, subscriber *pgx.Conn, subscription *config.Subscription, targets []publication.Table, plan *Plan) (renamed []schema.TableName, err error) {
+	subscriberStore, err := apply.FindStore(ctx, subscriber, subscription)
 	if subscriberStore == nil {
 		return nil, err
 	}
