@@ -44,3 +44,9 @@ if the rules of its tables are unchanged. Otherwise the existing path for a dele
 **Test:** `TestFilteredPrepareLosesNoOnePhaseSlot`.
 
 **Cost:** One more read of such an entry for each stream. The result is not durable: after a reconnection, the commit of a deleted PREPARE causes that copy or stop.
+
+## A copy behind an old PREPARE
+
+An independent test of the relay's fixes, by a model, saw a one-phase subscription's copy wait for a PREPARE older than `max_slot_lag`, although the log had it.
+The admission of a copy still measured that limit from the oldest transaction. It now uses the slot's own rule (`TestOldPrepareBlocksNoCopyOfOnePhaseSlot`).
+A first copy has no confirmed position, and still waits.

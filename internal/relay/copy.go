@@ -14,12 +14,19 @@ import (
 
 // getOldestActiveLSN returns the oldest active LSN if a slot may start there.
 func (s *subscriptionStream) getOldestActiveLSN(timeline pg.TimelineID) (pg.LSN, error) {
+	return s.getOldestActiveLSNForSlot(timeline, slot.Slot{})
+}
+
+// getOldestActiveLSNForSlot returns the oldest active LSN if candidate may retain the log from there.
+func (s *subscriptionStream) getOldestActiveLSNForSlot(timeline pg.TimelineID, candidate slot.Slot) (pg.LSN, error) {
 	metadata := s.store.GetMetadata()
 	endLSN := s.log.GetEnd().LSN
-	switch oldestActiveLSN := metadata.OldestActive.LSN; {
+	oldestActiveLSN := metadata.OldestActive.LSN
+	candidate.RestartLSN = oldestActiveLSN
+	switch startLSN := candidate.GetLagStartLSN(); {
 	case metadata.History.GetTimeline() != timeline || !s.isCurrent(s.log) || s.health.getState().needsRebuild:
 		return 0, s.health.newNotReadyError()
-	case oldestActiveLSN < s.log.GetFloor() || (oldestActiveLSN < endLSN && uint64(endLSN-oldestActiveLSN) > uint64(s.config.getConfig().MaxSlotLag)):
+	case oldestActiveLSN < s.log.GetFloor() || (startLSN < endLSN && uint64(endLSN-startLSN) > uint64(s.config.getConfig().MaxSlotLag)):
 		return 0, stream.ErrOldestActiveLSNNotRetained
 	default:
 		return oldestActiveLSN, nil
@@ -42,7 +49,7 @@ func (s *subscriptionStream) FlushWAL(ctx context.Context) error {
 // PinOldestActiveLSN implements stream.Relay.
 func (s *subscriptionStream) PinOldestActiveLSN(ctx context.Context, timeline pg.TimelineID) (oldestActiveLSN pg.LSN, err error) {
 	_, err = s.slots.Update(ctx, s.subscription.Name, func(current slot.Slot) (slot.Slot, error) {
-		if oldestActiveLSN, err = s.getOldestActiveLSN(timeline); err != nil {
+		if oldestActiveLSN, err = s.getOldestActiveLSNForSlot(timeline, current); err != nil {
 			return current, err
 		}
 		s.slots.DiscardRestartLSN(current.Name)

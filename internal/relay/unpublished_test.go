@@ -206,3 +206,18 @@ func TestFilteredPrepareLosesNoOnePhaseSlot(t *testing.T) {
 		})
 	}
 }
+
+func TestOldPrepareBlocksNoCopyOfOnePhaseSlot(t *testing.T) {
+	t.Parallel()
+	options := newForeignPrepareOptions("max_slot_lag")
+	options.Subscriptions = options.Subscriptions[1:]
+	top := topology.StartForTest(t, options)
+	top.Publisher.MustExec(t, "INSERT INTO other VALUES (1)")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO other VALUES (2); PREPARE TRANSACTION 'old'")
+	passRetentionLimits(t, top)
+	top.Publisher.MustExec(t, "ALTER PUBLICATION items ADD TABLE other")
+	top.RequireConverged(t)
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'old'")
+	top.RequireConverged(t)
+	requireFirstGeneration(t, top, top.Subscribers...)
+}
