@@ -12,7 +12,8 @@ the schema, so one remained after a rollback, and the scenario "schema and types
 **Rejected.** Dropping such a schema after the rollback. Readers would see the schema of every prepared `CREATE SCHEMA` before its commit, whereas the wait is explicit and ends by itself.
 
 **Fix.** The wait itself is the proof: if two transactions in doubt need the schema, neither has created it. The applier rolls back the first, commits the schema, and prepares both.
+It does the same for a type of which both need the same definition.
 
 **Test.** `entering_objects.txt`.
 
-**Cost.** The first transaction is prepared twice. Two that need the same missing type still wait for a verdict.
+**Cost.** The first transaction is prepared twice. If it has altered the missing type, the second still waits for a verdict.

@@ -59,7 +59,7 @@ type applier struct {
 	memory             order.Memory
 	lockTimeouts       lockTimeoutPolicy
 	lockOrder          lockOrder
-	sharedNamespace    string
+	sharedCreation     sharedCreation
 	catalogLocks       catalogLockState
 	subscriberTimeline subscriberTimeline
 	files              fileChecker

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
@@ -123,10 +124,10 @@ func (e dependentEditor) addConstraints(changed *changedTable) error {
 // addConstraintsToRepair completes the script with which an operator creates a table.
 func (e dependentEditor) addConstraintsToRepair(err error, change *schema.TableChange) error {
 	refusal, isRefusal := errors.AsType[*failure.Error](err)
-	if !isRefusal || refusal.Column != "" {
+	name := change.After.Table.Name
+	if !isRefusal || !strings.Contains(refusal.RepairSQL, "CREATE TABLE "+name.Quote()) {
 		return err
 	}
-	name := change.After.Table.Name
 	generator := &ddl.Generator{Catalog: ddl.NewCatalog()}
 	generator.Catalog.Tables[name] = &ddl.Table{Name: name}
 	generator.AddConstraints(&schema.TableChange{After: change.After}, nil)

@@ -87,7 +87,7 @@ func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 	statement, _ := w.findStatement(err)
 	isUniqueCheck := statement.IsRowByRow && statement.Operations[0].Kind == target.VerifyUnique
 	if blockingLSNs := w.activity.lockCancellation.listBlockers(err); len(blockingLSNs) > 0 && !isUniqueCheck {
-		conflict := &order.LockConflict{BlockingLSNs: blockingLSNs, HasDDL: d.hasDDL, IsAvoidable: w.markNamespaceShared(),
+		conflict := &order.LockConflict{BlockingLSNs: blockingLSNs, HasDDL: d.hasDDL, IsAvoidable: w.markCreationShared(blockingLSNs),
 			Cause: describeLockConflict(w, err, blockingLSNs[0])}
 		// Only a replay tells whether rows wait for a uniqueness check.
 		if len(statement.Operations) == 0 || w.isRowByRow || d.hasDDL || header.Kind == entry.Copy {

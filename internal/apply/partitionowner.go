@@ -61,6 +61,14 @@ func (e partitionEditor) listOwnerTransfer(parent *ddl.Table, name schema.TableN
 	return []string{sql}, nil
 }
 
+// transferToAncestorOwner gives the new parent name the owner of ancestor, if that calls functions. Its partitions then get the same owner.
+func (e *ddlRunner) transferToAncestorOwner(ancestor pg.OID, name schema.TableName) error {
+	if callsFunctions, err := e.callsFunctions(ancestor, nil); !callsFunctions || err != nil {
+		return err
+	}
+	return e.transferTable(ancestor, name, nil)
+}
+
 // listAlignment is ddl.ListAlignmentStatements that first transfers a table which the subscription has created. In confined,
 // the statements that evaluate the parent's expressions then run as the parent's owner.
 func (e partitionEditor) listAlignment(child, parent *ddl.Table) (statements, confined []string, isLossy bool, err error) {

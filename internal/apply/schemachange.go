@@ -34,9 +34,9 @@ type schemaState struct {
 	// tablesByName has the last of changedTables that has had each name.
 	tablesByName    map[schema.TableName]*changedTable
 	hasRetiredTable bool
-	// failedNamespace is the schema that the entry has failed to create, or "". sharedNamespace outlasts sessions; see markNamespaceShared.
-	failedNamespace string
-	sharedNamespace *string
+	// failedCreationSQL is the ddl.Statement.CreationSQL of the statement that has failed.
+	failedCreationSQL string
+	sharedCreation    *sharedCreation
 }
 
 // queryTransaction calls run after all earlier changes of the entry. Meanwhile the control connection is that

@@ -83,7 +83,10 @@ func (e schemaEditor) applyChanges() error {
 			convertedCount, err = index, columnEditor(e).finishConversions(remaining[:index])
 		}
 		if parent := e.schema.parents[change.GetTableOID()]; err == nil && change.Parent != nil {
-			err = partitionEditor{e.selectChanges(parent.change)}.applyParentChange(parent)
+			editor := partitionEditor{e.selectChanges(parent.change)}
+			if err = editor.grantParentSchemaUsage(parent.change); err == nil {
+				err = editor.applyParentChange(parent)
+			}
 		} else if err == nil {
 			delete(e.schema.parents, change.GetTableOID())
 			err = schemaEditor{e.selectChanges(change)}.applyTableChange(change, remaining)

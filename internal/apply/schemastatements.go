@@ -123,18 +123,21 @@ func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 	if statement.IsConversion {
 		return e.executeConversion(statement)
 	}
-	if statement.CreatedNamespace != "" && statement.CreatedNamespace == *e.schema.sharedNamespace {
-		return e.commitSharedNamespace()
+	if err := e.commitSharedCreation(statement); err != nil {
+		return err
 	}
 	ignoredErr, err := e.executeScan(statement)
 	if err != nil {
-		e.schema.failedNamespace = statement.CreatedNamespace
+		e.schema.failedCreationSQL = statement.CreationSQL
 	}
 	if err == nil && !statement.IsInternal {
 		e.logStatement(statement.SQL, ignoredErr)
 	}
 	if err == nil && ignoredErr == nil {
 		e.executedStatements = append(e.executedStatements, statement)
+	}
+	if err == nil && statement.Ancestor != 0 {
+		err = e.transferToAncestorOwner(statement.Ancestor, statement.CreatedTable.After.Table.Name)
 	}
 	if err == nil && statement.CreatedTable != nil {
 		err = e.transferToTypeOwner(statement.CreatedTable.After.Table)

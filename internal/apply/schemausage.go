@@ -5,6 +5,7 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/schema"
 )
 
 // A table with functions is written as its owner, which has no privilege on a schema that the applier has created.
@@ -48,6 +49,15 @@ func (e *ddlRunner) grantSchemaUsage(table pg.OID, newTypes []string) error {
 		return err
 	}
 	return e.executeStatement(ddl.Statement{SQL: sql})
+}
+
+// grantParentSchemaUsage is grantSchemaUsage for the subscription's table of a change that has a Parent.
+func (e *ddlRunner) grantParentSchemaUsage(change *schema.TableChange) error {
+	table, err := e.readTable(change)
+	if !table.Follows(change.GetTableOID()) {
+		return err
+	}
+	return e.grantSchemaUsage(table.OID, nil)
 }
 
 func (e *ddlRunner) callsFunctions(table pg.OID, newTypes []string) (bool, error) {

@@ -282,7 +282,7 @@ func (s *session) newEntryWriter(current order.Entry, tables *tableCache, connec
 	parts.isRowByRow = current.IsRowByRow || current.Header.Kind == entry.Copy && s.attempt.hasEntryFailed
 	w := &entryWriter{
 		controlConnection: s.control, partWriter: parts, tables: tables, sequencer: s.sequencer, logger: s.logger, relay: s.relay, info: info,
-		locked: map[schema.TableName]*target.Table{}, schema: schemaState{subscription: s.subscription, sharedNamespace: &s.sharedNamespace}, lockOrder: &s.lockOrder,
+		locked: map[schema.TableName]*target.Table{}, schema: schemaState{subscription: s.subscription, sharedCreation: &s.sharedCreation}, lockOrder: &s.lockOrder,
 	}
 	w.copy = &copyWriter{
 		controlConnection: s.control, partWriter: parts, copyAttempt: s.attempt, entry: w, tables: tables, sequencer: s.sequencer, logger: s.logger,

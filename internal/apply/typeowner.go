@@ -11,9 +11,11 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// ownedTableSQL selects a replicated table of the subscription $1 that the role $2 owns, if that may create tables in the schema $3, or schemas.
-const ownedTableSQL = `SELECT c.oid FROM pgfanout.replicated_tables JOIN pg_class c ON c.oid = table_oid
-	WHERE subscription_id = $1 AND pg_get_userbyid(relowner) = $2::text
+// ownedTableSQL selects a table of the role $2 that the subscription $1 writes, has been handed, or is being handed as one of $4,
+// if that role may create tables in the schema $3, or schemas.
+const ownedTableSQL = `SELECT oid FROM pg_class WHERE oid = ANY (ARRAY(SELECT table_oid::oid FROM pgfanout.replicated_tables WHERE subscription_id = $1
+		UNION SELECT table_oid::oid FROM pgfanout.owned_objects WHERE subscription_id = $1 AND state = 'provided' UNION SELECT to_regclass(unnest($4::text[]))::oid))
+	AND pg_get_userbyid(relowner) = $2::text
 	AND (has_schema_privilege(relowner, $3::text, 'CREATE') OR has_database_privilege(relowner, current_database(), 'CREATE')) ORDER BY relforcerowsecurity LIMIT 1`
 
 // transferableTreeSQL selects the table $2 and its partitions, if the subscription $1 has created that table and its columns
@@ -36,7 +38,13 @@ func (e *ddlRunner) findTypeOwner(name schema.TableName, typeNames []string) (ow
 	if owner, err = target.FindTypeOwner(e.sessionContext, e.store.Conn, table, typeNames); owner == "" {
 		return "", 0, err
 	}
-	if err = e.store.Conn.QueryRow(e.sessionContext, ownedTableSQL, e.store.ID, owner, name.Namespace).Scan(&ownedTable); errors.Is(err, pgx.ErrNoRows) {
+	var handedNames []string
+	for _, change := range e.messageChanges {
+		if change.After != nil && e.isHandedOver(change.After.Table.Name) {
+			handedNames = append(handedNames, change.After.Table.Name.Quote())
+		}
+	}
+	if err = e.store.Conn.QueryRow(e.sessionContext, ownedTableSQL, e.store.ID, owner, name.Namespace, handedNames).Scan(&ownedTable); errors.Is(err, pgx.ErrNoRows) {
 		err = nil
 	}
 	return owner, ownedTable, err

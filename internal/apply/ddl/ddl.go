@@ -46,8 +46,10 @@ type Statement struct {
 	AlteredTable pg.OID
 	// CreatedTable is the change whose table the statement creates, or nil.
 	CreatedTable *schema.TableChange
-	// CreatedNamespace is the schema that the statement creates, or "".
-	CreatedNamespace string
+	// Ancestor is the table whose constraints CreatedTable takes, or 0.
+	Ancestor pg.OID
+	// CreationSQL is "" unless the statement creates a schema or a type. It does the same, and also records a type.
+	CreationSQL string
 	// NeedsNewRows marks a conversion whose USING clause on the publisher may have changed the values.
 	NeedsNewRows bool
 	// IsInternal marks a statement on the subscription's own records, which no script or log shows.
@@ -126,7 +128,8 @@ func (g *Generator) addCopyReason(copyReason CopyReason) {
 func (g *Generator) createNamespace(name string) {
 	if _, exists := g.Catalog.Namespaces[name]; !exists {
 		g.Catalog.Namespaces[name] = 0
-		g.addStatement("CREATE SCHEMA %s", pg.QuoteIdentifier(name)).CreatedNamespace = name
+		statement := g.addStatement("CREATE SCHEMA %s", pg.QuoteIdentifier(name))
+		statement.CreationSQL = statement.SQL
 	}
 }
 

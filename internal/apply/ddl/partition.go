@@ -102,7 +102,8 @@ func (g *Generator) CreateParent(change *schema.TableChange, ancestor *Table, is
 	}
 	if ancestor != nil {
 		g.createNamespace(after.Name.Namespace)
-		g.addStatement("%s", ancestor.formatChildCreation(after.Name, clause)).CreatedTable = change
+		statement := g.addStatement("%s", ancestor.formatChildCreation(after.Name, clause))
+		statement.CreatedTable, statement.Ancestor = change, ancestor.OID
 	} else if g.CreateTable(change); isPartitioned {
 		g.Statements[len(g.Statements)-1].SQL += clause
 	}

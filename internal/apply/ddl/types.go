@@ -212,7 +212,7 @@ func (g *Generator) createType(version *schema.SliceTable, t *schema.Type) {
 		return
 	}
 	g.createNamespace(t.Namespace)
-	name := created.Name.Quote()
+	name, creationIndex := created.Name.Quote(), len(g.Statements)
 	switch t.Kind {
 	case schema.KindEnum:
 		g.addStatement("CREATE TYPE %s AS ENUM (%s)", name, joinFormatted(listLabels(version, t), ", ", pg.QuoteLiteral))
@@ -233,5 +233,8 @@ func (g *Generator) createType(version *schema.SliceTable, t *schema.Type) {
 	// A script that also converts a column must record the type, because the name binds only an unused one.
 	if record := g.recordType(created); record != nil {
 		record.ScriptSQL = formatBlock("BEGIN " + record.SQL + "; EXCEPTION WHEN insufficient_privilege THEN END")
+		if creation := &g.Statements[creationIndex]; creation != record { // a multirange has no statement
+			creation.CreationSQL = creation.SQL + "; " + record.SQL
+		}
 	}
 }
