@@ -32,5 +32,3 @@ On a promoted standby it stays prepared while it is in doubt, and is replaced wh
 **Cost.** A manual rollback directly before a crash is undone instead of reported. On PostgreSQL 17 and 18 the applier updates one row five times a second while it applies. At first it also did so after every checkpoint of an idle server, which then skipped none. Intact transactions are briefly unprepared after two starts without an applier, and after one crash if `recovery_prefetch` is off or if a large part of the replayed WAL was written while no applier ran. After a failover, the commits of the transactions since the last checkpoint restart the session, and lose the slot if that has meanwhile released their PREPARE at a limit. `--force` commits an unproven transaction as it is.
 
 **Open.** The first kind is no proof for a server that lost the transaction in its recovery from a backup, and has run a further recovery before an applier connected. No script shows that.
-
-A PREPARE that is sent again follows the present publication. If that was narrowed while the transaction was in doubt, a replaced one lacks the changes that are no longer published (`replaced_prepare_follows_later_publication`).

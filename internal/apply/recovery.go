@@ -63,6 +63,10 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	if err != nil {
 		return nil, err
 	}
+	lastCopyLSN, err := subscriberStore.ReadLastCopyLSN(ctx)
+	if err != nil {
+		return nil, err
+	}
 	crashState, err := subscriberStore.ReadCrashState(ctx)
 	if err == nil {
 		err = subscriberStore.RollBackRestoredAdopted(ctx)
@@ -74,7 +78,7 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	sequencer, err := order.Recover(ctx, order.Options{
 		Store: subscriberStore, RunWithTimeout: control.runWithTimeout, Memory: &a.memory, CrashState: crashState,
 		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.replayed, IsCoalescing: a.subscription.IsCoalescing(),
-		OnAdoptedEnd: a.progress.removeAdopted,
+		LastCopyLSN: lastCopyLSN, OnAdoptedEnd: a.progress.removeAdopted,
 		OnRollback: func(count int) {
 			a.logger.Warn("rolling back prepared transactions whose locks are needed; they are prepared again, unless a copy has their outcome", "count", count)
 		},
@@ -121,7 +125,7 @@ func newStreamRequest(subscription *config.Subscription, state *order.State, pre
 	request := protocol.StreamRequest{
 		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, SessionID: sessionID,
 		PreparesToResend: prepares.ResentLSNs, PreparedLSNs: prepares.AwaitedLSNs, SkippedLSNs: prepares.SkippedLSNs, ContendedLSNs: prepares.ContendedLSNs,
-		MarksAllResolved: prepares.MarksAllResolved, KeepsPartitions: subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep,
+		LastCopyLSN: prepares.LastCopyLSN, MarksAllResolved: prepares.MarksAllResolved, KeepsPartitions: subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep,
 	}
 	for _, pending := range state.CopyTables {
 		request.CopyTables = append(request.CopyTables, protocol.PendingCopy{

@@ -55,6 +55,8 @@ type StreamRequest struct {
 	SessionID SessionID `json:"session_id,string"`
 	// PreparesToResend lists Prepare entries below Position that the relay sends before all others.
 	PreparesToResend []pg.LSN `json:"prepares_to_resend"`
+	// LastCopyLSN is the position of the subscriber's last copy, or 0. An earlier Prepare entry follows the publications of that position.
+	LastCopyLSN pg.LSN `json:"last_copy_lsn,omitzero"`
 	// PreparedLSNs lists the other Prepare entries below Position whose verdicts the subscriber awaits.
 	PreparedLSNs []pg.LSN `json:"prepared_lsns"`
 	// ContendedLSNs lists the Prepare entries from which StreamInfo.ResolvedLSNs is selected.

@@ -20,6 +20,9 @@ type Filter struct {
 	// ReadEarlierState returns the state before the entry at an LSN. It must be set while, and only while, the
 	// input is Prepare entries that precede the filter's state.
 	ReadEarlierState func(pg.LSN) (*schema.State, error)
+	// ReadDeliveredState, unless nil, returns a state with the publications under which the subscriber has last received the
+	// Prepare entry at an LSN. It may be set only while ReadEarlierState is.
+	ReadDeliveredState func(pg.LSN) (*schema.State, error)
 	// TracksRows makes a fixed filter account for every change. It then describes a TRUNCATE of some partitions by their
 	// bounds instead of requiring a copy, passes rows whose columns later DDL has changed, and reports each failure of an entry.
 	TracksRows bool
@@ -113,6 +116,7 @@ type entryDetails struct {
 	deferredTargets map[pg.OID]bool
 	keptSources     map[pg.OID]*keptSource
 	refilledTargets []*Table // until appendRefillEnd
+	hasOwnRoutes    bool     // by restorePreparedActions
 }
 
 // NewFilter returns a filter that starts at an entry boundary where state is in force. It omits the
@@ -219,7 +223,9 @@ func (f *Filter) getRoute(id schema.TableID) (*route, error) {
 			return nil, err
 		}
 		f.limitMemory()
-		r = f.newRoute(table)
+		if r, err = f.restorePreparedActions(f.newRoute(table)); err != nil {
+			return nil, err
+		}
 		f.addRoute(r)
 	}
 	if r.prepared == nil {

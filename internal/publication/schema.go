@@ -101,6 +101,9 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 		return dst, err
 	}
 	changes := append(f.listDepartedTables(change, effect.replaced), f.describeParentChanges(effect)...)
+	if f.getEntryKind() == entry.CommitPrepared && f.VisitStates != nil && !f.LacksPublication() && slices.ContainsFunc(changes, f.isUnpublishedByEntry) {
+		dst = f.appendHold(dst, schema.TableName{}, "a prepared transaction has removed a table from a publication")
+	}
 	var requireCopies []func([]byte) []byte
 	for index := range effect.targets {
 		target := &effect.targets[index]
@@ -135,6 +138,13 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 		dst = requireCopy(dst)
 	}
 	return dst, nil
+}
+
+// isUnpublishedByEntry reports whether change retires a table because the open entry alters a publication. A Prepare entry lacks that change.
+func (d *changeDescriber) isUnpublishedByEntry(change schema.TableChange) bool {
+	state := *d.state
+	state.Publications = d.details.previousState.Publications
+	return change.After == nil && resolveRules(&state, d.publications, change.GetTableOID()) != nil
 }
 
 // findPendingRename returns the reason for a copy of a target that awaited one under another name, or "".
@@ -293,7 +303,7 @@ func (f *Filter) finishDetails(dst []byte) (_ []byte, err error) {
 	for _, name := range f.details.preparedCopies {
 		delete(f.excluded, name)
 	}
-	if f.details.change != nil || f.details.preparedCopies != nil {
+	if f.details.change != nil || f.details.preparedCopies != nil || f.details.hasOwnRoutes {
 		f.discardRoutes()
 	}
 	f.details = entryDetails{}

@@ -41,6 +41,8 @@ type Options struct {
 	Skip EntryID // of the last stop, if an operator has skipped it
 	// StopLSN is the entry of the last stop. It is tried alone, so that no later PREPARE runs ahead of it.
 	StopLSN pg.LSN
+	// LastCopyLSN is the position of the last copy, or 0.
+	LastCopyLSN pg.LSN
 	// Replayed has the entries that are applied alone and one row at a time.
 	Replayed LSNRange
 	// IsCoalescing implements coalesce_resolved_prepares: a deferred transaction commits as an ordinary one.

@@ -70,6 +70,7 @@ type Options struct {
 	Position         pg.LSN
 	PreparesToResend []pg.LSN // ascending, below Position
 	PreparedLSNs     []pg.LSN // of the Prepare entries below Position whose verdicts are sent
+	LastCopyLSN      pg.LSN   // see protocol.StreamRequest
 	PendingCopies    []entry.PendingCopy
 	Staged           []protocol.StagedTables
 	SkippedLSNs      []pg.LSN
@@ -128,10 +129,11 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	}
 	o.connectFilter(ctx, filter, send)
 	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return o.readState(ctx, lsn) }
+	filter.ReadDeliveredState = o.newDeliveredStateReader(ctx)
 	if err := readPrepares(ctx, log, o.PreparesToResend, output); err != nil {
 		return err
 	}
-	filter.ReadEarlierState = nil
+	filter.ReadEarlierState, filter.ReadDeliveredState = nil, nil
 	filter.VisitStates = o.newStateVisitor(ctx)
 	if limit != noLimit {
 		return source.readUntil(ctx, limit, output)
