@@ -248,8 +248,8 @@ type openWriter struct {
 	VirtualXID, Description string
 }
 
-// checkOpenTransactions refuses the open writers of the slice. Under a row filter a lock may be for other rows, so it
-// awaits those writers, whose commits the change log then shows.
+// checkOpenTransactions refuses the open writers of the slice. Under a row filter a lock may be for other rows, and
+// uncommitted DDL may add any table to the slice, so it awaits those writers, whose commits the change log then shows.
 func (p *promotion) checkOpenTransactions(ctx context.Context) error {
 	targets, err := p.publisher.ResolveTargets(p.subscription)
 	if err != nil {
@@ -259,11 +259,11 @@ func (p *promotion) checkOpenTransactions(ctx context.Context) error {
 	for _, target := range targets {
 		oidsByFilter[target.CopyFilters != nil] = append(oidsByFilter[target.CopyFilters != nil], target.GetSourceOIDs()...)
 	}
-	writers, err := p.listOpenWriters(ctx, oidsByFilter[true])
+	writers, err := p.listOpenWriters(ctx, oidsByFilter[true], true)
 	task.Poll(ctx, promotePollInterval, p.timeout, func() bool {
 		var current []openWriter
 		if len(writers) > 0 {
-			current, err = p.listOpenWriters(ctx, oidsByFilter[true])
+			current, err = p.listOpenWriters(ctx, oidsByFilter[true], true)
 		}
 		writers = slices.DeleteFunc(writers, func(writer openWriter) bool {
 			return !slices.ContainsFunc(current, func(other openWriter) bool { return other.VirtualXID == writer.VirtualXID })
@@ -271,7 +271,7 @@ func (p *promotion) checkOpenTransactions(ctx context.Context) error {
 		return len(writers) == 0
 	})
 	if err == nil && len(writers) == 0 {
-		writers, err = p.listOpenWriters(ctx, oidsByFilter[false])
+		writers, err = p.listOpenWriters(ctx, oidsByFilter[false], false)
 	}
 	var descriptions []string
 	for _, writer := range writers {
@@ -280,10 +280,15 @@ func (p *promotion) checkOpenTransactions(ctx context.Context) error {
 	return cmp.Or(err, newListError("open transactions on the publisher may have written the slice", descriptions, "stop its writers"))
 }
 
-func (p *promotion) listOpenWriters(ctx context.Context, tables []pg.OID) ([]openWriter, error) {
-	rows, _ := p.publisher.Conn.Query(ctx, `SELECT virtualtransaction, format('process %s, table %s', pid, min(relation::regclass::text)) FROM pg_catalog.pg_locks
-		WHERE pid IS NOT NULL AND (locktype = 'transactionid' AND mode = 'ExclusiveLock' OR mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
-			AND relation = ANY ($1) AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
-		GROUP BY pid, virtualtransaction HAVING count(relation) > 0 AND count(transactionid) > 0 ORDER BY pid`, tables) // CollectRows returns the error
+// listOpenWriters returns the writers of tables and, if includesDDL, the transactions that hold a lock of any DDL.
+func (p *promotion) listOpenWriters(ctx context.Context, tables []pg.OID, includesDDL bool) ([]openWriter, error) {
+	rows, _ := p.publisher.Conn.Query(ctx, `SELECT virtualtransaction,
+			format('process %s, %s', pid, coalesce('table ' || min(relation::regclass::text) FILTER (WHERE relation = ANY ($1)), 'uncommitted DDL'))
+		FROM pg_catalog.pg_locks
+		WHERE pid IS NOT NULL AND (locktype = 'transactionid' AND mode = 'ExclusiveLock'
+			OR database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database())
+				AND (mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation = ANY ($1)
+					OR $2 AND (locktype = 'relation' AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock') OR locktype = 'object' AND classid = 'pg_publication'::regclass)))
+		GROUP BY pid, virtualtransaction HAVING count(database) > 0 AND count(transactionid) > 0 ORDER BY pid`, tables, includesDDL) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[openWriter])
 }

@@ -53,18 +53,43 @@ func TestPromoteRefusesAnOpenWriterOfTheSlice(t *testing.T) {
 	pgserver.MustExec(t, writer, "BEGIN; INSERT INTO item VALUES (1)")
 	requireCommand(t, top, "promote replica", 1, "open transactions", "table public.item")
 	pgserver.MustExec(t, writer, "COMMIT; BEGIN; INSERT INTO regional VALUES (1)")
-	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
-		// The timeout also limits the earlier wait for the applier.
-		result, err := top.RunCommand(ctx, "promote", "replica", "--timeout", "3s")
-		if !strings.Contains(result.Stderr, "table public.regional") {
-			return errors.Join(err, fmt.Errorf("expected a refusal for the writer, actual %+v", result))
-		}
-		return nil
-	}))
+	waitForWriterRefusal(t, top, "table public.regional")
 	pgserver.MustExec(t, writer, "COMMIT; BEGIN; SELECT FROM item")
 	startLoad(t, top.Publisher, "INSERT INTO regional VALUES (txid_current()); SELECT pg_sleep(0.05)")
 	requireCommand(t, top, "promote replica", 0, "ready for writes")
 	waitForValue(t, top.Subscribers[0].Database, "SELECT count(*) FROM item", "1")
+}
+
+func TestPromoteRefusesOpenDDLThatExtendsTheSlice(t *testing.T) {
+	t.Parallel()
+	options := newOptions("CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id)")
+	options.PublisherSQL = `CREATE PUBLICATION everything FOR TABLES IN SCHEMA public WITH (publish_via_partition_root);
+		CREATE SCHEMA staging; CREATE TABLE staging.event_1 (id int PRIMARY KEY); INSERT INTO staging.event_1 VALUES (1)`
+	top := topology.StartForTest(t, options)
+	writer := top.Publisher.ConnectForTest(t)
+	for _, statement := range []string{
+		"CREATE TABLE item AS SELECT 1 AS id",
+		"ALTER PUBLICATION everything ADD TABLES IN SCHEMA staging",
+		"ALTER TABLE event ATTACH PARTITION staging.event_1 DEFAULT",
+	} {
+		pgserver.MustExec(t, writer, "ROLLBACK; BEGIN; "+statement)
+		waitForWriterRefusal(t, top, "uncommitted DDL")
+	}
+	pgserver.MustExec(t, writer, "COMMIT")
+	requireCommand(t, top, "promote replica", 0, "ready for writes")
+	waitForValue(t, top.Subscribers[0].Database, "SELECT count(*) FROM event", "1")
+}
+
+// waitForWriterRefusal repeats promote, because its timeout also limits the earlier wait for the applier.
+func waitForWriterRefusal(t *testing.T, top *topology.Topology, expected string) {
+	t.Helper()
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		result, err := top.RunCommand(ctx, "promote", "replica", "--timeout", "3s")
+		if !strings.Contains(result.Stderr, expected) {
+			return errors.Join(err, fmt.Errorf("expected a refusal for the writer, actual %+v", result))
+		}
+		return nil
+	}))
 }
 
 // A restore from a dump has the effect of this rollback.
