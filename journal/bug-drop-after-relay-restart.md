@@ -14,3 +14,6 @@ drops a slot through a relay that has no log yet. That case, and a lost slot wit
 **Test.** `TestDropWithoutADSNRefusesPreparedTransactions`.
 
 **Cost.** That `drop` reads the retained log up to the first such PREPARE, and needs the operator's credential or `--force`.
+
+**Regression:** An independent test of the operator's procedures, by a model (`drop_refuses_one_phase_slot`), found that the search also refused a slot with
+`two_phase = false`, whose subscriber prepares nothing. It now omits such a slot (`TestDropWithoutADSNAcceptsAOnePhaseSlot`).

@@ -97,7 +97,7 @@ func checkNoPrepared(ctx context.Context, relays *relayset.Set, current *status.
 		}
 		for _, candidate := range relay.Slots {
 			switch {
-			case candidate.Name != current.Name || candidate.RestartLSN == 0:
+			case candidate.Name != current.Name || candidate.RestartLSN == 0 || !candidate.IsTwoPhase:
 			case candidate.Report != nil && candidate.Report.Generation == candidate.Generation:
 				return nil
 			case relay.Relay.EndLSN > selected.EndLSN:

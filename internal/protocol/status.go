@@ -85,6 +85,7 @@ type SlotStatus struct {
 	Name         string     `json:"name"`
 	Generation   Generation `json:"generation"`
 	Publications []string   `json:"publications"`
+	IsTwoPhase   bool       `json:"two_phase"`
 	// IsConfigured is false for a slot whose subscription is absent from the relay's configuration.
 	IsConfigured bool `json:"configured"`
 	// State is StateLost for a lost slot, the state in Report if that is recent, and otherwise

@@ -79,7 +79,7 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 	}
 	status := protocol.SlotStatus{
 		Name: current.Name, Generation: protocol.Generation(current.Generation), Publications: current.Publications,
-		IsConfigured: configErr == nil, State: protocol.StateDisconnected,
+		IsTwoPhase: current.IsTwoPhase, IsConfigured: configErr == nil, State: protocol.StateDisconnected,
 		RestartLSN: current.RestartLSN, ConfirmedLSN: current.ConfirmedLSN, AppliedLSN: current.ConfirmedLSN,
 		RemainingLagBytes: local.MaxSlotLag, RemainingLogBytes: local.MaxLogSize, LostReason: current.LostReason, LostLSN: current.LostLSN,
 	}
