@@ -106,6 +106,8 @@ type TablePlan struct {
 	Definition entry.Message `json:"definition"` // a SchemaChange message that would create the table
 	// IsFullyPublished is false if a subscriber may be meant to keep rows that the publisher no longer has.
 	IsFullyPublished bool `json:"fully_published"`
+	// HasRowFilter means that Definition may omit partitions, and values of their bounds.
+	HasRowFilter bool `json:"has_row_filter,omitzero"`
 	// IdentityColumns lists the indexes of the columns that RangeRequest.KeyColumns may use.
 	IdentityColumns []int  `json:"identity_columns"`
 	Scans           []Scan `json:"scans"`

@@ -15,8 +15,8 @@ import (
 )
 
 // listLocalPartitions returns a condition for each partition of destination that only the subscriber has. It selects the
-// rows of the alias t that the subscription cannot have written there: all of a partition that is not accepted, those that
-// it had when it was attached, and those outside all of the publisher's explicit bounds. A requested copy may replace them, and so has no such condition.
+// rows of the alias t that the subscription cannot have written there: all of a partition that is not accepted,
+// and those outside all of the publisher's explicit bounds. A requested copy may replace them, and so has no such condition.
 func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table *stagedTable, destination *target.Table) (conditions []string, err error) {
 	if r.policy.IsRequested(table.source.Name) || !target.NewCopyGenerator(destination).IsPartitioned() {
 		return nil, nil
@@ -36,8 +36,9 @@ func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table 
 		}
 	}
 	leaves, err := r.policy.StoreID.ListLeaves(ctx, conn, destination.OID)
-	// A returning table may have the rows of partitions that were removed meanwhile.
-	followsRanges := !table.history.IsRetired && !table.isSuccessor && slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return isPublished[leaf.TableName] })
+	// A returning table may have the rows of partitions that were removed meanwhile, and a filtered one those of partitions outside the slice.
+	followsRanges := !table.history.IsRetired && !table.isSuccessor && !table.plan.HasRowFilter &&
+		slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return isPublished[leaf.TableName] })
 	for _, leaf := range leaves {
 		if leaf.IsRecorded || isPublished[leaf.TableName] {
 			continue
