@@ -1,25 +1,32 @@
 package upgradetest
 
 import (
+	"context"
 	"strings"
 	"testing"
 
 	"pgfanout/testbed/topology"
 )
 
-// eb54f0b did not record which partitions it had written.
-func TestUpgradeDistinguishesLocalPartitions(t *testing.T) {
-	t.Parallel()
+func startPartitionedCluster(t *testing.T, releaseCommit string) *cluster {
+	t.Helper()
 	currentBinary, err := topology.GetBinary("pgfanout")
 	topology.RequireNoError(t, err)
 	const schemaSQL = "CREATE TABLE event (id int PRIMARY KEY, amount int) PARTITION BY LIST (id); CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1);"
 	top := topology.StartForTest(t, topology.Options{
-		Binary:        buildPreviousRelease(t, "eb54f0b"),
+		Binary:        buildPreviousRelease(t, releaseCommit),
 		PublisherSQL:  schemaSQL + "INSERT INTO event VALUES (1); CREATE PUBLICATION slice FOR TABLE event WITH (publish_via_partition_root)",
 		Subscriptions: []topology.Subscription{{Name: "warehouse", Publications: []string{"slice"}, Schema: schemaSQL}},
 	})
 	c := &cluster{Topology: top, subscriber: top.Subscribers[0], currentBinary: currentBinary}
 	c.RequireConverged(t)
+	return c
+}
+
+// eb54f0b did not record which partitions it had written.
+func TestUpgradeDistinguishesLocalPartitions(t *testing.T) {
+	t.Parallel()
+	c := startPartitionedCluster(t, "eb54f0b")
 	c.Publisher.MustExec(t, "CREATE TABLE event_2 PARTITION OF event FOR VALUES IN (2); INSERT INTO event VALUES (2)")
 	c.RequireConverged(t)
 	c.subscriber.MustExec(t, "CREATE TABLE archive (LIKE event INCLUDING ALL); INSERT INTO archive VALUES (0); ALTER TABLE event ATTACH PARTITION archive FOR VALUES IN (0)")
@@ -30,5 +37,23 @@ func TestUpgradeDistinguishesLocalPartitions(t *testing.T) {
 		t.Errorf("expected a stop at the partition archive, actual %q", cause)
 	}
 	c.subscriber.MustExec(t, "ALTER TABLE event DETACH PARTITION archive")
+	c.RequireConverged(t)
+}
+
+// The migration cannot see a partition whose creation is prepared.
+func TestUpgradeAcceptsPreparedPartition(t *testing.T) {
+	t.Parallel()
+	c := startPartitionedCluster(t, "59b1c9e")
+	c.Publisher.MustExec(t, "BEGIN; CREATE TABLE event_2 PARTITION OF event FOR VALUES IN (2); INSERT INTO event VALUES (2); PREPARE TRANSACTION 'creation'")
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		return c.subscriber.Exec(ctx, "DO 'BEGIN ASSERT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database()); END'")
+	}))
+
+	c.upgradeDaemons(t)
+	c.requireHealthy(t)
+	c.MustRunCommand(t, "wait", "--timeout", "1m")
+	c.Publisher.MustExec(t, "COMMIT PREPARED 'creation'")
+	c.RequireConverged(t)
+	c.Publisher.MustExec(t, "TRUNCATE event")
 	c.RequireConverged(t)
 }

@@ -166,6 +166,8 @@ DECLARE
     leaf record;
 BEGIN
     IF NOT EXISTS (TABLE pgfanout.unrecorded_partitions) THEN RETURN; END IF;
+    DELETE FROM pgfanout.unrecorded_partitions WHERE ctid = ANY (ARRAY(SELECT ctid FROM pgfanout.unrecorded_partitions
+        WHERE (SELECT relkind <> 'r' OR NOT relispartition FROM pg_catalog.pg_class WHERE oid = table_oid) FOR UPDATE SKIP LOCKED));
     FOR leaf IN SELECT table_oid AS root, d.* FROM pgfanout.replicated_tables, pgfanout.list_descendants(table_oid) d
         WHERE subscription_id = id AND table_oid IN (SELECT partrelid FROM pg_catalog.pg_partitioned_table) AND member IN (TABLE pgfanout.unrecorded_partitions)
         ORDER BY pg_catalog.random() LIMIT 64

@@ -36,7 +36,9 @@ SET search_path = pg_catalog, pg_temp SET enable_seqscan = on SET jit = off AS $
         children AS (DELETE FROM pgfanout.followed_children WHERE table_oid = ANY (ARRAY(TABLE dangling))),
         accepted AS (DELETE FROM pgfanout.accepted_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling))),
         shared AS (DELETE FROM pgfanout.shared_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling))),
-        unrecorded AS (DELETE FROM pgfanout.unrecorded_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling)))
+        unrecorded AS (DELETE FROM pgfanout.unrecorded_partitions u WHERE table_oid = ANY (ARRAY(TABLE dangling))
+            -- An earlier prepared transaction may have created the table.
+            AND NOT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database() AND age(transaction) > age(u.xmin)))
     DELETE FROM pgfanout.owned_objects WHERE subscription_id = own_id
         AND (table_oid = ANY (ARRAY(TABLE dangling)) OR type_oid IS NOT NULL AND (SELECT true FROM pg_type WHERE oid = type_oid) IS NULL)
 $$;
