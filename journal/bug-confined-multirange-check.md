@@ -10,3 +10,5 @@
 **Fix.** The statement fails by an invalid cast, as for a conflict. The statement that fills an added column had the same mistake.
 
 **Test.** "a multirange of strings reaches a table that is written as its owner" in `testbed/compat/testdata/owner_statements.txt`.
+
+**Cost.** Not measured.

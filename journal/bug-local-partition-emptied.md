@@ -33,3 +33,4 @@ moves replicated rows into a new partition itself confirms that once, at the nex
 
 **Limit.** Rows that are inserted locally into an accepted leaf are deleted like those of any replicated table. If a leaf was loaded after its
 attachment and before the upgrade, the subscriber's state equals that of a leaf which the stream has filled, so no rule can protect it without stopping both.
+That case is open: `upgrade_lets_truncate_empty_loaded_partition`, from an independent test of copies, by a model.

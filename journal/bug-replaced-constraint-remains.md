@@ -24,3 +24,5 @@ has repair SQL that drops it (`dropped_index_rejects_later_rows`). It is not dro
 Both give the same definitions, and a relay that starts after the drop cannot know of it. Dropping it would remove the owner's constraints, which several scenarios of `privileges.txt` create.
 Dropping it only once a row violates it was rejected too, since that is when an owner relies on it.
 The conflict therefore has repair SQL that drops the constraint, which a scenario runs.
+
+**Cost.** Not measured.
