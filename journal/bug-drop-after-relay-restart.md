@@ -16,4 +16,4 @@ drops a slot through a relay that has no log yet. That case, and a lost slot wit
 **Cost.** That `drop` reads the retained log up to the first such PREPARE, and needs the operator's credential or `--force`.
 
 **Regression:** An independent test of the operator's procedures, by a model (`drop_refuses_one_phase_slot`), found that the search also refused a slot with
-`two_phase = false`, whose subscriber prepares nothing. It now omits such a slot (`TestDropWithoutADSNAcceptsAOnePhaseSlot`).
+`two_phase = false`, whose subscriber prepares nothing. It now omits such a slot. That script is the test, because a port to Go passed without the fix.

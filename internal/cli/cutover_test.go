@@ -151,18 +151,6 @@ func TestDropWithoutADSNRefusesPreparedTransactions(t *testing.T) {
 	requireRun(t, arguments, 0, "dropped slot")
 }
 
-func TestDropWithoutADSNAcceptsAOnePhaseSlot(t *testing.T) {
-	t.Parallel()
-	top := startWithAddedTable(t, false, "INSERT INTO unpublished VALUES (1)")
-	top.Publisher.MustExec(t, "BEGIN; INSERT INTO ledger VALUES (500); PREPARE TRANSACTION 'refund'")
-	topology.RequireNoError(t, top.WaitUntilDecoded(t.Context()))
-	stopApplier(t, top)
-	top.Relays[0].Kill()
-	topology.RequireNoError(t, top.Relays[0].Start())
-	topology.RequireNoError(t, top.WaitUntilDecoded(t.Context()))
-	requireRun(t, []string{"drop", "replica", "-c", writeChangedConfig(t, top, top.Subscribers[0].GetDSN(), "")}, 0, "dropped slot")
-}
-
 // writeChangedConfig returns the path of a copy of the configuration in which one text is replaced.
 func writeChangedConfig(t *testing.T, top *topology.Topology, original, replacement string) string {
 	t.Helper()
