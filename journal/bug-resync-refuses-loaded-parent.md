@@ -1,13 +1,16 @@
-# `resync_refuses_loaded_parent` (open)
+# A resync refused a parent whose partitions had rows
 
-**Found by:** An independent test of operating procedures, by a model.
+**Found by** an independent test of the operator's procedures, by a model (`procedures/resync_refuses_loaded_parent`).
 
-**Trigger:** the partitions of a table are published under their own names. pgfanout is uninstalled and installed again, and the operator runs resync, as status advises. CONTROL=1 publishes through the root.
+**Symptom.** The `resync` that `status` advises for a subscriber with rows stopped with "its name belongs to an object of the subscriber's own".
+The repair SQL renamed the parent, and no other was created.
 
-**Symptom:** blocked: "table public.event: its name belongs to an object of the subscriber's own", with repair SQL that renames the parent. After that SQL the subscriber has no table event.
+**Cause.** A parent is claimed before its partitions, so their rows made it a hierarchy of the subscriber's own.
 
-**Cause:** claimParent (apply/parents.go) runs before the partitions are claimed, and findClaimRefusal ignores isHandedOver for a parent with rows.
+**Fix.** A published parent without rows of its own is handed over with any of its published partitions. The copy still checks each partition, and leaves the others alone.
 
-**Fix:** None yet.
+**Rejected.** Handing over every parent by its name, which would take an unrelated local table.
 
-**Test:** `testbed/bugs/procedures/resync_refuses_loaded_parent.sh`, which is expected to fail.
+**Test.** `testbed/compat/testdata/entering_partitions.txt`.
+
+**Cost.** None.

@@ -288,7 +288,8 @@ func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Par
 	} else if !isLossy {
 		rangeErr, overlapped, err := e.attachOverRetired(parent, partition.Name, confined)
 		if overlapped != nil {
-			return e.newOverlapError(parent, child, overlapped)
+			return e.addDetachRepair(failure.New(failure.CodeSubscriberSchema, "its range in %s overlaps that of %s, which the publisher does not have there",
+				parent.Name, overlapped.Name).WithTable(child.Name), overlapped)
 		}
 		if err = cmp.Or(err, rangeErr); !isRefusal(err) {
 			return err
@@ -342,18 +343,17 @@ func (e partitionEditor) mustKeepAttached(parent, overlapped *ddl.Table) (bool, 
 	return e.hasMatchingRows(overlapped, "true")
 }
 
-// newOverlapError names the tables in its repair SQL as an operator sees them, without the entry's renames.
-func (e partitionEditor) newOverlapError(parent, child, overlapped *ddl.Table) error {
+// addDetachRepair gives refusal the repair SQL that detaches partition. That names the tables as an operator sees them, without the entry's renames.
+func (e partitionEditor) addDetachRepair(refusal *failure.Error, partition *ddl.Table) error {
 	var detachSQL string
 	err := e.outerConnection.runWithTimeout(func(ctx context.Context) (err error) {
-		detachSQL, err = overlapped.ReadDetachSQL(ctx, e.outerConnection.store.Conn)
+		detachSQL, err = partition.ReadDetachSQL(ctx, e.outerConnection.store.Conn)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return failure.New(failure.CodeSubscriberSchema, "its range in %s overlaps that of %s, which the publisher does not have there", parent.Name, overlapped.Name).
-		WithTable(child.Name).WithRepairSQL(detachSQL)
+	return refusal.WithRepairSQL(detachSQL)
 }
 
 // findOverlappedPartition returns the partition of parent that an error of ATTACH PARTITION names besides child, or nil.

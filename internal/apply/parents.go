@@ -91,6 +91,11 @@ func (e partitionEditor) applyParentChange(parent *parentTable) error {
 	if table, err = e.leaveFormerParent(change, table, isHistoryUnknown); err != nil {
 		return err
 	}
+	if change.Before == nil && !isHistoryUnknown {
+		if err = e.detachRemovedMembers(parent, table); err != nil {
+			return err
+		}
+	}
 	if err = e.detachFormerPartitions(parent, table, isHistoryUnknown); err != nil || !change.Parent.IsPublished {
 		return err
 	}
@@ -153,7 +158,9 @@ func (e partitionEditor) claimParent(parent *parentTable, table *ddl.Table) (isO
 	if !isOwned {
 		refusal, err := tableClaimer(e).findClaimRefusal(change, table)
 		if refusal != nil && change.Parent.IsPublished {
-			return false, refusal
+			if isHandedOver, err := e.isHandedOverWithPartition(table); !isHandedOver {
+				return false, cmp.Or(err, error(refusal))
+			}
 		} else if refusal != nil || err != nil {
 			return false, err
 		}
@@ -167,6 +174,20 @@ func (e partitionEditor) claimParent(parent *parentTable, table *ddl.Table) (isO
 	}
 	err = tableClaimer(e).recordClaim(table, change.GetTableOID())
 	return err == nil, err
+}
+
+// isHandedOverWithPartition reports whether a table stores no rows itself, and an operator has started the copy into a
+// listed partition below it. That partition is claimed only after its parents.
+func (e partitionEditor) isHandedOverWithPartition(table *ddl.Table) (bool, error) {
+	descendants, err := e.readDescendants(table.OID)
+	hasPartition := slices.ContainsFunc(slices.Collect(maps.Keys(descendants)), func(name schema.TableName) bool {
+		return e.isHandedOver(name) && e.schema.isListedPartition(name)
+	})
+	if !hasPartition || table.PartitionStrategy != 0 {
+		return hasPartition, err
+	}
+	hasRows, err := e.hasMatchingRows(table, "true")
+	return !hasRows && err == nil, err
 }
 
 // canTakePartitions reports whether a table has the key of parent, and either one of its partitions or no range of its own.

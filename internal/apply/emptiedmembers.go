@@ -1,0 +1,62 @@
+package apply
+
+import (
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// A member that the publisher removes is emptied and retired, but stays attached, and receives the later rows of its range.
+// Once the partitions are published under their own names, those rows belong to another one.
+
+// detachRemovedMembers detaches such members from a parent that enters the slice, if another partition may need their ranges.
+func (e partitionEditor) detachRemovedMembers(parent *parentTable, table *ddl.Table) error {
+	if table.PartitionStrategy == 0 || e.keepsPartitions() {
+		return nil
+	}
+	descendants, err := e.readDescendants(table.OID)
+	needsRange := table.HasDefaultPartition || slices.ContainsFunc(parent.partitions, func(partition schema.Partition) bool { return descendants[partition.Name].OID == 0 })
+	if err != nil || !needsRange {
+		return err
+	}
+	ownerships, err := tableClaimer(e).readOwnerships(descendants)
+	var oids []pg.OID
+	for name, descendant := range descendants {
+		if descendant.IsDirect && ownerships[descendant.OID].State == store.ObjectRetired && !e.schema.isListedPartition(name) {
+			oids = append(oids, descendant.OID)
+		}
+	}
+	slices.Sort(oids)
+	for index := 0; err == nil && index < len(oids); index++ {
+		err = e.detachRemovedMember(parent, table, oids[index])
+	}
+	return err
+}
+
+// detachRemovedMember omits a retired partition that has received no rows through an ancestor, or that must keep its rows.
+func (e partitionEditor) detachRemovedMember(parent *parentTable, table *ddl.Table, oid pg.OID) error {
+	member, err := tableDetacher(e).readTableByOID(oid)
+	if member == nil {
+		return err
+	}
+	if isMember, err := tableClaimer(e).isMember(member); !isMember {
+		return err
+	}
+	if guard, err := tableClaimer(e).findTableGuard(member); guard != nil || err != nil {
+		return err
+	}
+	names, err := rowRemover(e).listFilledLocalColumns(parent.change, table, fmt.Sprintf("tableoid IN (SELECT relid FROM pg_catalog.pg_partition_tree(%d::oid))", oid))
+	if err != nil {
+		return err
+	} else if names != nil {
+		return e.addDetachRepair(failure.New(failure.CodeSubscriberSchema, "the publisher has removed it from %s, and the rows that it has received since would lose the values of "+
+			"the subscriber-only columns %s when they are copied to another partition; the detached table keeps those", table.Name, ddl.JoinIdentifiers(names)).
+			WithTable(member.Name), member)
+	}
+	return e.detachFormerPartition(member, false)
+}
