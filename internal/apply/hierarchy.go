@@ -33,7 +33,10 @@ func (e *ddlRunner) requireWholeHierarchy(rootSQL, retiredColumn string) error {
 		receivers, err = e.store.ListColumnReceivers(e.sessionContext, rootSQL, retiredColumn)
 		unchanged = slices.DeleteFunc(unchanged, func(name schema.TableName) bool { return !slices.Contains(receivers, name) })
 	}
-	if len(unchanged) == 0 {
+	if len(unchanged) > 0 && len(e.changes) == 1 && err == nil {
+		unchanged, err = e.listAffectedTables(e.changes[0], unchanged)
+	}
+	if len(unchanged) == 0 || err != nil {
 		return err
 	}
 	slice, err := e.listSliceTables()
@@ -44,6 +47,23 @@ func (e *ddlRunner) requireWholeHierarchy(rootSQL, retiredColumn string) error {
 		}
 	}
 	return err
+}
+
+// listAffectedTables returns names, without the tables that receive none of the renamed columns if change only renames columns.
+// The publisher sends no change for those.
+func (e *ddlRunner) listAffectedTables(change *schema.TableChange, names []schema.TableName) ([]schema.TableName, error) {
+	columnNames := ddl.ListNamesOfPureRename(change)
+	if columnNames == nil {
+		return names, nil
+	}
+	tables, err := e.readTables(names...)
+	return slices.DeleteFunc(names, func(name schema.TableName) bool {
+		table := tables[name]
+		return table != nil && !e.schema.messageTables[name] && len(table.Records) > 0 && !slices.ContainsFunc(columnNames, func(columnName string) bool {
+			column := table.FindColumn(columnName)
+			return column != nil && table.HasColumnRecord(column)
+		})
+	}), err
 }
 
 // containsTable reports whether a slice has the table of a quoted name in UTF-8.

@@ -133,12 +133,17 @@ func (t *Table) GetLastColumnNumber() int16 {
 
 // IsColumnReplicated reports whether the subscription has created a column, or has ever written it.
 func (t *Table) IsColumnReplicated(column *Column) bool {
+	return t.HasColumnRecord(column) || column.IsCreated || column.IsDropped
+}
+
+// HasColumnRecord reports whether a column has received published values in this table, instead of only in its hierarchy.
+func (t *Table) HasColumnRecord(column *Column) bool {
 	for _, numbers := range t.Records {
 		if slices.Contains(slices.Collect(maps.Values(numbers)), column.Number) {
 			return true
 		}
 	}
-	return column.IsCreated || column.IsDropped
+	return false
 }
 
 // IsPartitionOf reports whether the table is a partition at any level below root.

@@ -180,6 +180,24 @@ func (g *Generator) renameColumn(column *Column, from, to string) *Statement {
 	return statement
 }
 
+// ListNamesOfPureRename returns the former and new names of the columns that change renames. It returns nil if change
+// also adds, removes or converts a column.
+func ListNamesOfPureRename(change *schema.TableChange) (names []string) {
+	if change.Before == nil || change.After == nil || len(change.Before.Table.Columns) != len(change.After.Table.Columns) {
+		return nil
+	}
+	for _, after := range change.After.Table.Columns {
+		earlier := findEarlierColumn(change, after)
+		if earlier == nil || hasChangedType(change, after) {
+			return nil
+		}
+		if earlier.Name != after.Name {
+			names = append(names, earlier.Name, after.Name)
+		}
+	}
+	return names
+}
+
 // LacksColumnChange reports whether change drops, renames or converts a column, and sibling keeps its column of that name in another form.
 func LacksColumnChange(sibling, change *schema.TableChange) bool {
 	if sibling.Before == nil || sibling.After == nil || change.Before == nil || change.After == nil {
