@@ -1,13 +1,15 @@
-# `dump_of_earlier_release_loses_prepared` (open)
+# A dump of 0.3.0 reported its prepared transaction as ended manually
 
-**Found by:** An independent test of operating procedures, by a model.
+**Found by** an independent test of the operator's procedures, by a model (`dump_of_earlier_release_loses_prepared`).
 
-**Trigger:** pg_dump reads a subscriber of release 0.3.0 while a transaction is prepared. The dump is restored after the upgrade. CONTROL=1 uses the new release throughout.
+**Symptom.** After the restore, the verdict was a conflict.
 
-**Symptom:** conflict: "the prepared transaction was committed or rolled back manually on the subscriber".
+**Cause.** A restore is recognized by a marker whose `xmin` has changed, and earlier releases wrote none.
 
-**Cause:** migration 006_table_files.sql inserts the marker 'recovery', and isRestoredSQL (store/crash.go) finds no marker 'xid N'.
+**Fix.** `007_crashes.sql` inserts a marker that counts as restored, so the first session requests missing transactions again.
 
-**Fix:** None yet.
+**Rejected.** Comparing the recorded OIDs of tables, which a restore can reproduce.
 
-**Test:** `testbed/bugs/procedures/dump_of_earlier_release_loses_prepared.sh`, which is expected to fail.
+**Test.** `TestDumpOfPreviousReleaseReceivesPreparedTransactionAgain`.
+
+**Cost.** A transaction that was rolled back manually before the upgrade is prepared again instead of being a conflict, as after a crash.

@@ -1,13 +1,15 @@
-# `schema_dump_of_subscriber_blocks_applier` (open)
+# A subscriber from another's schema-only dump never started
 
-**Found by:** An independent test of operating procedures, by a model.
+**Found by** an independent test of the operator's procedures, by a model (`schema_dump_of_subscriber_blocks_applier`).
 
-**Trigger:** a subscriber's database is rebuilt from its own pg_dump --schema-only, which has the empty tables of the schema pgfanout. A further subscriber is created in the same way. CONTROL=1 excludes that schema from the dump.
+**Symptom.** `resync` and the applier failed permanently: `relation "copy_snapshots" already exists`.
 
-**Symptom:** check passes. resync and the applier fail permanently: 002_copies.sql: relation "copy_snapshots" already exists.
+**Cause.** The dump has the tables of the schema `pgfanout` but not the rows of its history, so the migrations ran again.
 
-**Cause:** base/migration takes an empty subscriber_migrations for a schema of the first release, and repeats the later migrations.
+**Fix.** With an empty history, an existing table proves the migrations with its number and all earlier ones. They are only recorded.
 
-**Fix:** None yet.
+**Rejected.** Dropping and creating the empty tables: it loses grants, and fails at a user's view.
 
-**Test:** `testbed/bugs/procedures/schema_dump_of_subscriber_blocks_applier.sh`, which is expected to fail.
+**Test.** `TestSubscriberFromSchemaOnlyDump`, with the dump of each release.
+
+**Cost.** A release's last migration number must create a table. An optional index that was pending in the dump stays absent, and empty staging tables of the dump remain.

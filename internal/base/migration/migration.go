@@ -2,7 +2,8 @@
 //
 // A schema is a directory of SQL files. Each file in migrations/ runs once, in the order of the file
 // names, and is never changed after its release. The files in functions/ are code: they run again
-// whenever they or the functions on the server have changed.
+// whenever they or the functions on the server have changed. A release uses new numbers for its migrations,
+// and creates a table under the last; see countRestoredMigrations.
 //
 // Processes of the previous release keep running during and after a migration, and the transactions
 // that they prepared keep their locks. A migration therefore only adds tables, or alters
@@ -47,7 +48,7 @@ type Schema struct {
 // step is SQL to run, with its name in the history table.
 type step struct {
 	name string
-	sql  string
+	sql  string // empty if only the history lacks the step
 }
 
 // IsInstalled reports whether the first migration has been applied. It fails if an untrusted role owns the schema.
@@ -65,7 +66,7 @@ func (s *Schema) HasPendingMigration(ctx context.Context, conn *pgx.Conn) (bool,
 }
 
 func (s *Schema) isRequiredMigration(next step) bool {
-	return next.name != functionsName && !slices.Contains(s.OptionalMigrations, next.name)
+	return next.sql != "" && next.name != functionsName && !slices.Contains(s.OptionalMigrations, next.name)
 }
 
 // Migrate applies all pending steps in one transaction. If there is none it writes nothing, and so
@@ -169,8 +170,17 @@ func (s *Schema) listPendingSteps(ctx context.Context, conn *pgx.Conn) ([]step, 
 	if err != nil {
 		return nil, err
 	}
+	restoredCount := 0
+	if isInstalled && len(digests) == 0 {
+		if restoredCount, err = countRestoredMigrations(ctx, conn, migrations); err != nil {
+			return nil, err
+		}
+	}
 	var pending []step
 	for index, next := range migrations {
+		if index < restoredCount {
+			next.sql = ""
+		}
 		_, isApplied := digests[next.name]
 		if !isApplied && (index > 0 || !isInstalled) {
 			pending = append(pending, next)

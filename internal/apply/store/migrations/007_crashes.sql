@@ -22,3 +22,6 @@ CREATE TABLE pgfanout.lost_adopted_transactions (
     publisher_xid   bigint NOT NULL,
     PRIMARY KEY (subscription_id, local_xid, publisher_xid)
 );
+
+-- Earlier releases left no evidence that the database is not restored from a dump, which has no prepared transactions.
+INSERT INTO pgfanout.unlogged_markers SELECT id, 'xid 0' FROM pgfanout.subscriptions;
