@@ -15,4 +15,4 @@ It was not built: verdicts and the history of a slice compare the publications o
 **Test.** "pending detach delivers the last writes of a partition that is published under its own name" in `testbed/compat/testdata/unfinished_detach.txt`. It replaces a scenario
 that had lost such a row without checking for it, and that expected the early detach.
 
-**Cost.** After a canceled detach, such a partition stays in the subscriber's parent until `FINALIZE`, as in 0.3.0 (`partial/pending_detach_keeps_leaf_in_parent`, open).
+**Cost.** After a canceled detach, such a partition stayed in the subscriber's parent until `FINALIZE`, as in 0.3.0. A [later fix](bug-pending-detach-keeps-leaf.md) corrects that.

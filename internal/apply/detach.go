@@ -20,14 +20,14 @@ const codeForeignKeyViolation = "23503"
 // tableDetacher separates partitions and inheritance children from their parents.
 type tableDetacher struct{ *ddlRunner }
 
-// tryDetach reports false if a foreign key references rows of child. A retired table loses the foreign keys of its
+// tryDetach reports false if a foreign key references rows of child. A table that is retired, or is about to be, loses the foreign keys of its
 // parent, with which its outdated rows would restrict other tables.
 func (e tableDetacher) tryDetach(child *ddl.Table) (isDetached bool, err error) {
 	executedCount := len(e.executedStatements)
 	if err = e.runSQL(child.GetDetachSQL(), codeForeignKeyViolation); err != nil || len(e.executedStatements) == executedCount {
 		return false, err
 	}
-	if child.Ownership.State != store.ObjectRetired {
+	if child.Ownership.State != store.ObjectRetired && !e.schema.isLeavingSlice(child.Name) {
 		return true, nil
 	}
 	return true, e.runRequired(func(g *ddl.Generator) { g.DropInheritedForeignKeys(child) })

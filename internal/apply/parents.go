@@ -334,3 +334,13 @@ func (s *schemaState) isListedPartition(name schema.TableName) bool {
 	}
 	return false
 }
+
+// isLeavingSlice reports whether any parent has a former partition of that name with IsLeavingSlice.
+func (s *schemaState) isLeavingSlice(name schema.TableName) bool {
+	for _, parent := range s.parents {
+		if slices.ContainsFunc(parent.change.Parent.FormerPartitions, func(former schema.Partition) bool { return former.IsLeavingSlice && former.Name == name }) {
+			return true
+		}
+	}
+	return false
+}

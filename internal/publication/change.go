@@ -64,7 +64,7 @@ func newTableChange(previous, target *Table) schema.TableChange {
 	change := schema.TableChange{After: target.Describe(), IsFullyPublished: target.IsFullyPublished, IsListed: target.isListed, IsPartitioned: target.IsPartitioned}
 	if previous != nil {
 		change.Before = previous.Describe()
-		change.HasNewParent = previous.members[target.Table.OID].Parent != target.members[target.Table.OID].Parent
+		change.HasNewParent = previous.members[target.Table.OID].GetVisibleParent() != target.members[target.Table.OID].GetVisibleParent()
 		change.DroppedColumns = listDroppedColumns(change.Before, target.relation)
 		removeHiddenConstraints(&change, target.members[target.Table.OID].Definition)
 	}

@@ -10,21 +10,28 @@ import (
 // DETACH PARTITION CONCURRENTLY hides a partition from its ancestors in a first transaction. The second one waits for the
 // transactions that may still write it through them, and may never run. WAL does not tell their rows from direct writes.
 // A subscriber that keeps the partition's rows, in its root or in a target that leaves the slice, needs those, and so follows the
-// second transaction. Any other follows the first.
+// second transaction. Any other follows the first. A target that leaves the slice is already detached from its parent by the first.
 
 // ViewState returns a state of the log as it is in force for a subscription, whose filters and slices must start from it.
 func ViewState(state *schema.State, publications []string, keepsPartitions bool) *schema.State {
 	if keepsPartitions {
 		return state
 	}
-	return state.DetachPending(func(logged *schema.State, partition schema.Relation) bool {
+	return state.DetachPending(func(logged *schema.State, partition schema.Relation) schema.DetachStage {
 		selected, _ := selectPublications(logged, publications)
 		parent := logged.Relations.Get(partition.Parent)
 		actions := collectTreeActions(logged, selected, parent)
 		partition.Parent = 0
 		staysPublished := actions&^collectTreeActions(logged, selected, partition) == 0
 		isBelowTarget := len(resolveMembership(logged, selected, parent).publications) > 0
-		return actions == 0 || actions&schema.ActionDelete != 0 && (isBelowTarget || staysPublished)
+		switch {
+		case actions != 0 && actions&schema.ActionDelete == 0:
+			return schema.DetachStageAttached
+		case isBelowTarget || staysPublished:
+			return schema.DetachStageDetached
+		default:
+			return schema.DetachStageHidden
+		}
 	})
 }
 

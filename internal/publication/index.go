@@ -114,7 +114,7 @@ func listAffectedOIDs(previous, next *schema.State, change *schema.Change) []pg.
 		oids = append(oids, relation.Table.OID)
 	}
 	for _, oid := range next.Relations.ListPendingDetaches() {
-		if previous.Relations.Get(oid).Parent != next.Relations.Get(oid).Parent { // see ViewState
+		if previous.Relations.Get(oid) != next.Relations.Get(oid) { // see ViewState
 			oids = append(oids, oid)
 		}
 	}

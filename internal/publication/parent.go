@@ -65,7 +65,7 @@ func resolveParents(state *schema.State, publications []*schema.Publication) map
 					hasStoredGenerated: containsRelation(withGenerated, ancestors[level:]),
 				}
 			}
-			if level > 0 {
+			if level > 0 && !ancestors[level-1].IsHidden {
 				parents[ancestor.Table.OID].children[ancestors[level-1].Table.OID] = ancestors[level-1]
 			}
 			if !parents[ancestor.Table.OID].isPublished {
@@ -105,7 +105,7 @@ func (p *parentTable) hasLeaf(parents map[pg.OID]*parentTable) bool {
 
 // hasSameState reports whether earlier, which may be nil, has the same definition, partitions and bounds.
 func (p *parentTable) hasSameState(earlier *parentTable) bool {
-	return earlier != nil && earlier.relation.Parent == p.relation.Parent && maps.EqualFunc(p.children, earlier.children, hasSameBound) &&
+	return earlier != nil && earlier.relation.GetVisibleParent() == p.relation.GetVisibleParent() && maps.EqualFunc(p.children, earlier.children, hasSameBound) &&
 		!(&schema.TableChange{Before: earlier.describe(), After: p.describe()}).HasEffect()
 }
 
@@ -258,7 +258,7 @@ func (d *changeDescriber) describeParentChanges(effect transition) []schema.Tabl
 		change.Parent.EntersEmpty = earlier == nil && !later.hasLeaf(effect.parents)
 		if earlier != nil {
 			change.Before = earlier.describe()
-			change.HasNewParent = earlier.relation.Parent != later.relation.Parent
+			change.HasNewParent = earlier.relation.GetVisibleParent() != later.relation.GetVisibleParent()
 			change.DroppedColumns = listDroppedColumns(change.Before, later.relation.Table)
 		}
 		earlierChildren := effect.replaced.listChildren(effect.previousState, oid)
@@ -273,15 +273,20 @@ func (d *changeDescriber) describeParentChanges(effect transition) []schema.Tabl
 			isInSlice := d.slice.byOID[childOID] != nil || d.slice.parents[childOID] != nil
 			hasUnlistedBound := later.children[childOID].Table == nil && !hasSameBound(earlierChildren[childOID], child)
 			// A subscriber does not learn when the default partition gets the range of one outside the slice.
-			if child.Parent == oid && !hasUnlistedBound && (isInSlice || !hasDefault) {
+			if child.GetVisibleParent() == oid && !hasUnlistedBound && (isInSlice || !hasDefault) {
 				continue
 			}
 			if !isInSlice { // its new name is outside the slice too
 				child.Table = nil
 			}
 			change.Parent.FormerPartitions = append(change.Parent.FormerPartitions,
-				schema.Partition{OID: childOID, Name: cmp.Or(child.Table, earlierChildren[childOID].Table).Name})
+				schema.Partition{OID: childOID, Name: cmp.Or(child.Table, earlierChildren[childOID].Table).Name, IsLeavingSlice: child.IsHidden && !d.isPublishedWithoutParent(childOID)})
 		}
 	}
 	return changes
+}
+
+func (d *changeDescriber) isPublishedWithoutParent(oid pg.OID) bool {
+	selected, _ := selectPublications(d.state, d.publications)
+	return containsRelation(selected, []schema.Relation{d.state.Relations.Get(oid)})
 }

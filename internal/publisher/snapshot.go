@@ -263,7 +263,7 @@ func RequireAttached(ctx context.Context, conn *pgx.Conn, tables []pg.OID) error
 		UNION SELECT i.* FROM pg_inherits i JOIN links ON i.inhrelid = links.inhparent)
 		SELECT EXISTS (SELECT FROM links WHERE inhdetachpending)`, tables).Scan(&isDetaching)
 	if isDetaching {
-		return errors.New("a DETACH PARTITION CONCURRENTLY is unfinished")
+		return errors.New("a DETACH PARTITION CONCURRENTLY is unfinished; let it end, or run DETACH PARTITION FINALIZE on the publisher")
 	}
 	return err
 }

@@ -40,6 +40,7 @@ import (
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher"
 )
 
 // sessionSettings add to those of sqlconn.Configure. TimeZone makes both servers print a value identically.
@@ -223,6 +224,9 @@ func compareRemainingTables(ctx context.Context, options Options, reported map[s
 		err := s.compareTable(ctx, &target, result)
 		if (err != nil || result.DifferenceCount+result.UndecidedCount > 0) && s.isOutdated(ctx, &target) {
 			err = outdatedError{errors.New("it was altered during the comparison")}
+		} else if err == nil && result.DifferenceCount > 0 && target.IsPartitioned {
+			// The publisher's root omits a source whose detach is pending, so its kept rows seem extra.
+			err = publisher.RequireAttached(ctx, s.publisher.Conn, target.GetSourceOIDs())
 		}
 		if err != nil {
 			return s.classifyError(fmt.Errorf("table %s: %w", result.Table, err))

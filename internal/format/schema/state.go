@@ -49,7 +49,27 @@ type Relation struct {
 	Definition    *Definition // nil if it comes from a version 1 change log or checkpoint
 	// IsDetachPending holds between the two transactions of DETACH CONCURRENTLY. Only the second one clears Parent.
 	IsDetachPending bool
+	// IsHidden is set only in a view, for DetachStageHidden.
+	IsHidden bool
 }
+
+// GetVisibleParent returns the partitioned table whose queries include the relation's rows, or 0.
+func (r Relation) GetVisibleParent() pg.OID {
+	if r.IsHidden {
+		return 0
+	}
+	return r.Parent
+}
+
+// DetachStage is the way in which a view presents a partition with IsDetachPending.
+type DetachStage uint8
+
+// The stages of a pending detach.
+const (
+	DetachStageAttached DetachStage = iota
+	DetachStageHidden               // the ancestors lack its rows, but their publications still contain it
+	DetachStageDetached
+)
 
 // Database holds the properties of the publisher's database that never change.
 type Database struct {
@@ -114,24 +134,30 @@ type State struct {
 	Relations    RelationMap
 
 	// These are set in a result of DetachPending.
-	logged     *State
-	isDetached func(*State, Relation) bool
+	logged   *State
+	getStage func(*State, Relation) DetachStage
 }
 
-// DetachPending returns a view of the state in which the partitions with IsDetachPending have no parent, if isDetached
-// selects them. The states that are derived from a view are views too.
-func (s *State) DetachPending(isDetached func(*State, Relation) bool) *State {
+// DetachPending returns a view of the state in which the partitions with IsDetachPending are in the stage that getStage
+// selects. The states that are derived from a view are views too.
+func (s *State) DetachPending(getStage func(*State, Relation) DetachStage) *State {
 	view := *s.GetLogged()
-	view.logged, view.isDetached = s.GetLogged(), isDetached
+	view.logged, view.getStage = s.GetLogged(), getStage
 	var detached []Relation
 	for _, oid := range view.Relations.ListPendingDetaches() {
-		if relation := view.Relations.Get(oid); isDetached(view.logged, relation) {
+		relation := view.Relations.Get(oid)
+		switch getStage(view.logged, relation) {
+		case DetachStageAttached:
+			continue
+		case DetachStageHidden:
+			relation.IsHidden = true
+		case DetachStageDetached:
 			if relation.Parent = 0; relation.Definition != nil {
 				relation.Definition = new(*relation.Definition)
 				relation.Definition.PartitionBound = ""
 			}
-			detached = append(detached, relation)
 		}
+		detached = append(detached, relation)
 	}
 	view.Relations = view.Relations.applyChange(nil, detached)
 	return &view
@@ -150,7 +176,7 @@ func (s *State) ExtendView(later *State) *State {
 	if s == nil || s.logged == nil {
 		return later
 	}
-	return later.DetachPending(s.isDetached)
+	return later.DetachPending(s.getStage)
 }
 
 // Apply returns the state after change. The receiver is unmodified, and may be nil if the change
