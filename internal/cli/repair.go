@@ -56,7 +56,7 @@ func repairRows(ctx context.Context, output console, options verify.Options) err
 			skippedTables = append(skippedTables, result.Table)
 		}
 		if result.UndecidedCount > 0 {
-			reasons = append(reasons, "table "+result.Table+": an unpublished UPDATE may explain its missing rows; `pgfanout resync --table` replaces all rows")
+			reasons = append(reasons, "table "+result.Table+": its publications omit some changes, so its correct rows are unknown; `pgfanout resync --table` replaces them")
 		}
 		output.printf("%s", result.Format())
 	}

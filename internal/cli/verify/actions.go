@@ -46,3 +46,12 @@ func (c *comparison) describeUnpublished() {
 		c.result.Note = fmt.Sprintf("rows that differ by design, because its publications omit changes: %d", c.unpublishedCount)
 	}
 }
+
+// markUnpublishedUndecided counts as undecided the rows whose difference only an unpublished change explains.
+func (c *comparison) markUnpublishedUndecided() {
+	c.result.UndecidedCount += c.unpublishedCount
+	if c.mayKeepRows() {
+		c.result.UndecidedCount += c.result.KeptCount
+		c.result.KeptCount = 0
+	}
+}

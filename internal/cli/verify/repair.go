@@ -52,6 +52,9 @@ func (b *backlog) repairTables(ctx context.Context) error {
 				if err := r.repairRows(ctx); err != nil {
 					return err
 				}
+				if len(b.Tables) > 0 { // verify --table reports those rows
+					table.markUnpublishedUndecided()
+				}
 				return b.storeID.AddOmissions(ctx, b.subscriber, r.omissions)
 			})
 			if cause := table.target.FindPathFailure(err); cause != nil {
