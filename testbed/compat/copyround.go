@@ -17,6 +17,8 @@ const (
 	// copyRowCount gives the table of a case several ranges.
 	copyRowCount   = 3000
 	copyColumnsSQL = "region int NOT NULL, id int NOT NULL, token int, amount int, label text,"
+	checkNotesSQL  = `DO $$ BEGIN ASSERT NOT EXISTS (SELECT FROM $name t LEFT JOIN noted USING (token)
+		WHERE note IS DISTINCT FROM noted.token), 'a row has lost its note, or has that of another'; END $$`
 )
 
 // copyRound causes copies of a table whose key and columns differ on the subscriber, and edits the configuration or
@@ -37,6 +39,7 @@ type copyRound struct {
 
 	layout         copyLayout
 	identity       string
+	filter         string
 	partitionNames []string
 	hasSuccessor   bool // the current step has replaced the table, which permits a stop
 	// hasResync reports a resync in the current step, which may stop if the step has also updated or removed rows of the slice.
@@ -89,7 +92,7 @@ func (r *copyRound) runCase(ctx context.Context, index int) {
 	hasRecurringDDL := drawPercent(r.random, 25)
 	r.createTables(ctx, !hasRecurringDDL && drawPercent(r.random, 50))
 	r.runFirstCopy(ctx, name, hasRecurringDDL)
-	filter := "WHERE (region = 1)"
+	r.filter = "WHERE (region = 1)"
 	for range copyStepCount {
 		r.hasChangedRows = false
 		r.executeSQL(ctx, r.subscriber.Database, "UPDATE $name SET note = token; DROP TABLE IF EXISTS noted; CREATE TABLE noted AS SELECT token FROM $name")
@@ -101,17 +104,16 @@ func (r *copyRound) runCase(ctx context.Context, index int) {
 			r.hasChangedRows = true
 			r.replaceRows(ctx)
 		}
-		previousFilter := filter
-		filter = chooseItem(r.random, "", "WHERE (region = 1)", "WHERE (region = 2)", "WHERE (region = 1 OR region = 2)", "WHERE (region <> 1)")
-		r.hasChangedRows = r.hasChangedRows || filter != "" && filter != previousFilter
-		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name SET TABLE $name "+filter)
+		previousFilter := r.filter
+		r.filter = chooseItem(r.random, "", "WHERE (region = 1)", "WHERE (region = 2)", "WHERE (region = 1 OR region = 2)", "WHERE (region <> 1)")
+		r.hasChangedRows = r.hasChangedRows || r.filter != "" && r.filter != previousFilter
+		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name SET TABLE $name "+r.filter)
 		r.changeRows(ctx)
 		if r.hasResync = !r.subscriber.Applier.IsRunning() && drawPercent(r.random, 40); r.hasResync {
 			r.runStep("-- resync", func() error { return r.requestResync(ctx) })
 		}
 		r.runStep("-- comparison", func() error { return r.compareSubscriber(ctx, false) })
-		r.executeSQL(ctx, r.subscriber.Database, `DO $$ BEGIN ASSERT NOT EXISTS (SELECT FROM $name t LEFT JOIN noted USING (token)
-			WHERE note IS DISTINCT FROM noted.token), 'a row has lost its note, or has that of another'; END $$`)
+		r.executeSQL(ctx, r.subscriber.Database, checkNotesSQL)
 		r.hasSuccessor, r.hasResync = false, false
 	}
 }
@@ -228,8 +230,8 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 			r.log = append(r.log, "copy> "+actual.Failure.RepairSQL)
 			repairErr = r.subscriber.Exec(ctx, actual.Failure.RepairSQL)
 		case isUnpaired && r.hasResync && r.hasChangedRows, !isUnpaired && code == failure.CodeCopyRequired && r.hasSuccessor:
-			r.log = append(r.log, "-- delete the subscriber's rows")
-			repairErr = r.subscriber.Exec(ctx, r.replacer.Replace("DELETE FROM $name; DELETE FROM noted"))
+			r.log = append(r.log, "-- delete the subscriber's rows that differ, after: "+actual.Error)
+			repairErr = r.deleteDifferingRows(ctx)
 		case code == failure.CodeSlotDefinition && allowsResync:
 			r.statistics.ResyncCount.Add(1)
 			repairErr = r.requestResync(ctx)
@@ -241,4 +243,21 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 		return err
 	}
 	return r.top.CompareSlices(ctx)
+}
+
+// deleteDifferingRows ends a stop at rows that cannot be paired. It fails unless the slice lacks one of the subscriber's rows.
+// The other rows stay, and must keep their notes.
+func (r *copyRound) deleteDifferingRows(ctx context.Context) error {
+	const rowSQL = "md5(ROW(region, id, token, amount, label)::text)"
+	published, err := topology.QueryValue[[]string](ctx, r.top.Publisher.GetDSN(), r.replacer.Replace("SELECT ARRAY(SELECT "+rowSQL+" FROM $name "+r.filter+")"))
+	if err = errors.Join(err, r.subscriber.Exec(ctx, r.replacer.Replace(checkNotesSQL))); err != nil {
+		return err
+	}
+	r.statistics.RepairCount.Add(1)
+	deletedCount, err := topology.QueryValue[int](ctx, r.subscriber.GetDSN(), r.replacer.Replace(`WITH deleted AS (DELETE FROM $name WHERE `+rowSQL+` <> ALL ($1) RETURNING token),
+		unnoted AS (DELETE FROM noted WHERE token IN (TABLE deleted)) SELECT count(*) FROM deleted`), published)
+	if err == nil && deletedCount == 0 {
+		err = errors.New("the copy has stopped although the slice has every row of the subscriber")
+	}
+	return err
 }

@@ -38,6 +38,9 @@ type script struct {
 	sessions     []*session // only during a phase
 	preparedGIDs []string
 	log          []string
+	statements   []executedStatement
+	phase        int // counts the calls of runSteps
+	currentTable *table
 	err          error
 }
 
@@ -53,7 +56,7 @@ func newScript(r *round, index int) *script {
 	}
 	s.hasOwnSubscriberTables = drawPercent(s.random, 50)
 	if s.hasOwnSubscriberTables {
-		s.subscriberSchemas = [2]string{s.buildSubscriberSchema(), s.buildSubscriberSchema()}
+		s.subscriberSchemas = [2]string{s.buildSubscriberSchema(0), s.buildSubscriberSchema(1)}
 	}
 	return s
 }
@@ -69,14 +72,18 @@ func (s *script) createSchema(ctx context.Context) {
 	if s.publishesSchema {
 		sql += "ALTER PUBLICATION schemas ADD TABLES IN SCHEMA " + namespace + "; "
 	}
+	var creations []executedStatement
 	for _, t := range s.tables {
 		if drawPercent(s.random, 85) {
-			sql += s.generateCreate(t)
+			creation := executedStatement{sql: s.generateCreate(t), table: t}
+			creations = append(creations, creation)
+			sql += creation.sql
 		}
 	}
 	if !s.execute(ctx, s.sessions[0], sql) && s.err == nil {
 		s.err = fmt.Errorf("%s: create the schema: %s", s.namespace, s.log[len(s.log)-1])
 	}
+	s.statements = creations
 }
 
 func (s *script) generateCreate(t *table) string {
@@ -89,6 +96,7 @@ func (s *script) generateCreate(t *table) string {
 
 // runSteps runs the statements of one phase, and ends their transactions.
 func (s *script) runSteps(ctx context.Context, allowsDDL bool) {
+	s.phase++
 	schemaChangePercent := chooseItem(s.random, 0, 8, 20)
 	for range 8 + s.random.IntN(20) {
 		session := chooseItem(s.random, s.sessions...)
@@ -109,6 +117,7 @@ func (s *script) changeTable(ctx context.Context, session *session, allowsDDL, i
 		s.endTransactions(ctx, session)
 	}
 	t := chooseItem(s.random, s.tables...)
+	s.currentTable = t
 	switch columns := s.readColumns(ctx, session, t); {
 	case len(columns) == 0 && allowsDDL:
 		s.execute(ctx, session, s.generateCreate(t))

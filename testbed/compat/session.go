@@ -47,6 +47,11 @@ func (s *script) record(ctx context.Context, session *session, sql string, err e
 	s.statistics.StatementCount.Add(1)
 	s.log = append(s.log, fmt.Sprintf("/* %d */ %s", session.number, sql))
 	if err == nil {
+		statement := executedStatement{sql: sql, phase: s.phase}
+		if !multiTablePattern.MatchString(sql) {
+			statement.table = s.currentTable
+		}
+		s.statements = append(s.statements, statement)
 		return true
 	}
 	s.statistics.FailedStatementCount.Add(1)

@@ -23,10 +23,11 @@ var widerTypes = map[string][]string{
 var equivalentTextPattern = regexp.MustCompile(`float|money|interval|inet|tsquery|vec|cube|item|parcel|point|lseg|box|frame|line|circle|path|polygon`)
 
 // buildSubscriberSchema returns the initial tables of a subscriber, which differ from the publisher's.
-func (s *script) buildSubscriberSchema() string {
+func (s *script) buildSubscriberSchema(subscriberIndex int) string {
 	sql := fmt.Sprintf("CREATE SCHEMA %s; CREATE TYPE %s AS ENUM ('%s'); ", pg.QuoteIdentifier(s.namespace), s.quoteEnum(), strings.Join(s.labels, "', '"))
 	for _, t := range s.tables {
-		sql += s.buildSubscriberTable(t, t.quoteName())
+		t.subscriberSQL[subscriberIndex] = s.buildSubscriberTable(t, t.quoteName())
+		sql += t.subscriberSQL[subscriberIndex]
 	}
 	return sql
 }

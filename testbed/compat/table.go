@@ -51,10 +51,11 @@ type table struct {
 	columns          []*column // starts with id and region
 	identity         identity
 	hasUniqueCode    bool
-	isPartitioned    bool // by region
-	hasPartitionKeys bool // each partition has a primary key on id alone, and the root has none
-	isViaRoot        bool // in the publications of the filtered subscription
-	isExternal       bool // stores id without compression, so that a long key is out of line
+	isPartitioned    bool      // by region
+	hasPartitionKeys bool      // each partition has a primary key on id alone, and the root has none
+	isViaRoot        bool      // in the publications of the filtered subscription
+	isExternal       bool      // stores id without compression, so that a long key is out of line
+	subscriberSQL    [2]string // the DDL of each subscriber that has its own table
 }
 
 func (t *table) quoteName() string { return pg.QuoteIdentifier(t.namespace, t.names[0]) }
