@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"pgfanout/internal/base/pg"
@@ -80,15 +79,10 @@ func (c *campaign) readStatus(ctx context.Context) (current topology.Status, err
 		if subscription := current.GetSubscription(subscriber.Name); subscription.State == "streaming" && !c.mayBeLost[index] {
 			c.recorder.RecordConfirmed(index, requestTime, subscription.ConfirmedLSN)
 		} else if c.mayBeLost[index] && needsPairingConsent(subscription.Error) {
-			_ = subscriber.Exec(ctx, "SET synchronous_commit = local; "+subscription.Failure.RepairSQL) // the next call repeats it
+			err = errors.Join(err, c.confirmPairing(ctx, index, subscription))
 		}
 	}
 	return current, err
-}
-
-// needsPairingConsent reports the stop of a resync at subscriber-only values, which a column list gives to history.receipt.
-func needsPairingConsent(cause string) bool {
-	return strings.Contains(cause, "table history.receipt: its rows differ from those that have values in subscriber-only columns, and a resync")
 }
 
 func (c *campaign) requireState(ctx context.Context, name, state string) (topology.SubscriptionStatus, error) {
