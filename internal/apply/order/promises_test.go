@@ -68,7 +68,7 @@ func (s *subscriberState) checkEntries(actualLSNs []pg.LSN, endLSN pg.LSN) error
 			expectedLSNs = append(expectedLSNs, passed.LSN)
 			last = passed
 		case !passed.IsVerdict() || s.isSkipped[lsn] || s.isEnded[lsn]:
-		case passed.Kind == entry.RollbackPrepared && (s.isDiscarded[lsn] || s.contendedRollbacks[s.log.getEntry(lsn).GetAnchor()]) && s.prepared[lsn] == nil && !s.markers[lsn]:
+		case passed.Kind == entry.RollbackPrepared && s.mayDiscard(s.log.getEntry(lsn)) && s.prepared[lsn] == nil && !s.markers[lsn]:
 		case !s.isCoalescing || s.prepared[lsn] != nil || s.markers[lsn]:
 			return newViolation("P2", "a commit passes verdict %d, which has not run", passed.LSN)
 		case passed.Kind == entry.CommitPrepared:
@@ -85,6 +85,14 @@ func (s *subscriberState) checkEntries(actualLSNs []pg.LSN, endLSN pg.LSN) error
 		return nil
 	}
 	return s.checkInDoubt(last.LSN, last.ddlLocks != 0)
+}
+
+// mayDiscard reports whether a rolled-back transaction need not be prepared: it was contended, or it has stopped the
+// subscription and a relay has then reported its rollback.
+func (s *subscriberState) mayDiscard(prepare *streamEntry) bool {
+	anchor := prepare.GetAnchor()
+	stop := s.stoppedPrepares[anchor]
+	return s.contendedRollbacks[anchor] || stop != nil && stop.isRollbackReported
 }
 
 // checkInDoubt requires that the transactions in doubt are prepared when the entry at lsn becomes visible.

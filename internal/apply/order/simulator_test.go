@@ -109,7 +109,7 @@ func newSimulation(random *rand.Rand, bug plantedBug) *simulation {
 	s.log = &modelLog{entries: generateStream(random, s.shape), endLSN: 1}
 	s.subscriber = &modelSubscriber{}
 	s.subscriber.subscriberSettings = &subscriberSettings{
-		log: s.log, maxPreparedCount: s.shape.maxPreparedCount, isCoalescing: isChosen(5), isSkipped: map[pg.LSN]bool{}, isDiscarded: map[pg.LSN]bool{},
+		log: s.log, maxPreparedCount: s.shape.maxPreparedCount, isCoalescing: isChosen(5), isSkipped: map[pg.LSN]bool{}, stoppedPrepares: map[pg.Anchor]*stoppedPrepare{},
 	}
 	if isChosen(4) {
 		s.log.appendEntries(random.IntN(20))
@@ -182,13 +182,15 @@ func (s *simulation) runSession() (err error) {
 	return err
 }
 
-// isRolledBack permits a commit to pass the rollback of a PREPARE that has stopped the subscription.
+// isRolledBack answers as a relay does: for every PREPARE, and only from the entries that it has.
 func (s *simulation) isRolledBack(id EntryID) bool {
 	prepare := s.log.getEntry(id.LSN)
-	if id.LSN != s.stopLSN || s.log.getEntry(prepare.verdictLSN).Kind != entry.RollbackPrepared {
+	if id.Time != prepare.Time || !s.log.hasVerdict(id.LSN) || s.log.getEntry(prepare.verdictLSN).Kind != entry.RollbackPrepared {
 		return false
 	}
-	s.subscriber.isDiscarded[id.LSN] = true
+	if stop := s.subscriber.stoppedPrepares[prepare.GetAnchor()]; stop != nil && id.LSN == s.stopLSN {
+		stop.isRollbackReported = true
+	}
 	return true
 }
 
@@ -282,6 +284,9 @@ func (s *simulation) handleSessionEnd(cause error) error {
 func (s *simulation) handleStop(stop *modelStop) error {
 	s.stopLSN = stop.lsn
 	stopped := s.log.getEntry(min(stop.lsn, s.log.getFinalLSN()-1))
+	if anchor := stopped.GetAnchor(); stopped.Kind == entry.Prepare && s.subscriber.stoppedPrepares[anchor] == nil {
+		s.subscriber.stoppedPrepares[anchor] = &stoppedPrepare{}
+	}
 	isInDoubt := func(lsn pg.LSN) bool { return s.log.getEntry(lsn).verdictLSN >= s.sessionLogEndLSN }
 	switch manualLSN := s.subscriber.manuallyEndedLSN; {
 	case stop.lsn > s.subscriber.position, stop.lsn < s.subscriber.position && stopped.Kind != entry.Prepare:

@@ -63,6 +63,9 @@ type subscriberState struct {
 	lockHolders []*modelTransaction
 }
 
+// stoppedPrepare is a PREPARE at which handleStop has accepted a stop.
+type stoppedPrepare struct{ isRollbackReported bool }
+
 type subscriberSettings struct {
 	log              *modelLog
 	maxPreparedCount int
@@ -70,8 +73,8 @@ type subscriberSettings struct {
 	// canAheadConflict reports transactions that were prepared before a PREPARE which their session had coalesced.
 	canAheadConflict bool
 	isSkipped        map[pg.LSN]bool
-	isDiscarded      map[pg.LSN]bool // the rolled-back PREPAREs that have stopped the subscription
-	manuallyEndedLSN pg.LSN          // of the transaction that an operator has ended, or 0
+	stoppedPrepares  map[pg.Anchor]*stoppedPrepare
+	manuallyEndedLSN pg.LSN // of the transaction that an operator has ended, or 0
 }
 
 // modelSubscriber models PostgreSQL's locks, prepared transactions and asynchronous commits.
