@@ -9,7 +9,7 @@
 
 **Fix:** A generation is the relay's time in microseconds, and at least one more than its predecessor.
 
-**Test:** `TestDroppedSlotDoesNotShareGeneration`. `requireFirstGeneration` now requires that all streams had one generation, instead of
+**Test:** `TestDroppedSlotDoesNotShareGeneration`. `requireFirstGeneration` now requires that all streams had one generation and that no relay logged a replacement, instead of
 generation 1.
 
 **Cost:** Format: generation in status is a large number.

@@ -127,8 +127,12 @@ func requireFirstGeneration(t *testing.T, top *topology.Topology, subscribers ..
 		waitForQuery(t, top.Publisher, "active", "SELECT state FROM pgfanout.slots WHERE name = "+pg.QuoteLiteral(subscriber.Name))
 		generations := map[string]bool{}
 		pattern := regexp.MustCompile(`stream started.* subscription=` + subscriber.Name + ` generation=(\d+)`)
-		for _, relay := range top.Relays {
-			for _, match := range pattern.FindAllStringSubmatch(relay.ReadLog(), -1) {
+		replacementPattern := regexp.MustCompile(`slot is replaced.* subscription=` + subscriber.Name + ` .*`)
+		for _, daemon := range top.ListDaemons() {
+			if line := replacementPattern.FindString(daemon.ReadLog()); line != "" {
+				t.Fatalf("%s logged: %s", daemon.Name, line)
+			}
+			for _, match := range pattern.FindAllStringSubmatch(daemon.ReadLog(), -1) {
 				generations[match[1]] = true
 			}
 		}

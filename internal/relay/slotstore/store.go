@@ -256,7 +256,11 @@ func (s *Store) replaceLocalCopy(primary hosts.Primary, slots, former []slot.Slo
 	s.revokeAdmissions(previous.Slots, slots)
 	s.mutex.Unlock()
 	for _, current := range slots {
-		if current.State == slot.StateLost && !current.HasSameState(findSlot(previous.Slots, current.Name)) {
+		known := findSlot(previous.Slots, current.Name)
+		if known.Generation != 0 && known.Generation != current.Generation {
+			s.logger.Info("slot is replaced", "subscription", current.Name, "generation", current.Generation, "previous_generation", known.Generation)
+		}
+		if current.State == slot.StateLost && !current.HasSameState(known) {
 			s.logger.Error("slot is lost", "subscription", current.Name, "reason", current.LostReason, "lsn", current.LostLSN)
 		}
 	}
