@@ -168,6 +168,8 @@ func convertValue(column schema.Column, encoded entry.Value) Value {
 		value.Form = FormUnchanged
 	case value.Data == "" && datum.CheckSupported(column.Type) != nil:
 		value.Form = FormUnsupported
+	default:
+		value.Data = trimXMLNewlines(column.Type, value.Data)
 	}
 	return value
 }

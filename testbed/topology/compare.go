@@ -21,10 +21,13 @@ WITH published AS (
     SELECT format('%I.%I', schemaname, tablename) AS name, attnames, rowfilter
     FROM pg_publication_tables WHERE pubname = ANY ($1) AND schemaname <> 'pgfanout')
 SELECT name,
-       min((SELECT coalesce(string_agg(quote_ident(attname), ', '), '') FROM unnest(attnames) attname
+       min((SELECT coalesce(string_agg(format(CASE atttypid -- the output of xml omits a leading newline
+                WHEN 'xml'::regtype THEN $$CASE WHEN %1$I::text ~ E'^\n' THEN %1$I::text ELSE ROW(%1$I)::text END$$
+                WHEN 'xml[]'::regtype THEN $$CASE WHEN %1$I::text[]::text ~ E'[{,]"\n' THEN %1$I::text[]::text ELSE %1$I::text END$$
+                ELSE '%I' END, attname), ', ' ORDER BY attnum), '')
+            FROM pg_attribute WHERE attrelid = name::regclass AND attname = ANY (attnames)
             -- PostgreSQL 15 also lists generated columns, which it never publishes.
-            WHERE current_setting('server_version_num')::int >= 160000 OR attname NOT IN (
-                SELECT a.attname FROM pg_attribute a WHERE attrelid = name::regclass AND attgenerated <> ''))),
+            AND (current_setting('server_version_num')::int >= 160000 OR attgenerated = ''))),
        string_agg(coalesce('(' || rowfilter || ')', 'true'), ' OR '),
        EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent WHERE oid = name::regclass AND relkind = 'r')
 FROM published
@@ -35,7 +38,7 @@ GROUP BY name ORDER BY name`
 
 // outputSettings makes the text of equal values equal on both servers.
 const outputSettings = `SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC;
-SET extra_float_digits = 3; SET bytea_output = hex; SET client_encoding = UTF8; SET jit = off`
+SET extra_float_digits = 3; SET bytea_output = hex; SET client_encoding = UTF8; SET jit = off; SET array_nulls = on`
 
 type publishedTable struct {
 	Name, Columns, Filter string

@@ -74,7 +74,7 @@ func listDocumentTypes(version int) []Type {
 		newOrderedType("jsonb", newJSON(), documents...),
 		newUnorderedType("jsonpath", newJSONPath(), paths...),
 		newUnorderedType("xml", newTemplate("<a b='#'>#</a>", newSigned(32), newList(0, 30, "", newChoice("é", "&lt;", " ", "<c/>"))),
-			"", "text<b/>", " \n<a/>", "<?xml version='1.0'?>\n<a/>", `<?xml version="1.1"?><a/>`, `<?xml-stylesheet href="a"?><a/>`,
+			"", "text<b/>", "\n<a/>", "\n\n<a/>", " \n<a/>", "<?xml version='1.0'?>\n<a/>", `<?xml version="1.1"?><a/>`, `<?xml-stylesheet href="a"?><a/>`,
 			`<?xml  version = "1.0" encoding="ISO-8859-1" standalone='no' ?>`+"\n<é/>", `<!DOCTYPE a><a/>`),
 		newOrderedType("tsvector", newList(0, 8, " ", newTemplate("#:#", lexeme, newList(1, 4, ",", position))),
 			"", "a", "a bb:1 ccc dddd:2A,16383C", strings.Repeat("x", 2046)+":1"),

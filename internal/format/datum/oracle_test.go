@@ -134,11 +134,23 @@ func (o *oracle) readPayload(t testing.TB, tuple []byte, storage schema.Storage)
 	return payload
 }
 
+// formatPrintableSQL doubles the leading newline of xml, because the server's output and send functions omit one.
+func formatPrintableSQL(value, typeName string) string {
+	switch typeName {
+	case "xml":
+		return "regexp_replace(" + value + `::text, '^\n', '\&\&')::xml`
+	case "xml[]":
+		return "regexp_replace(" + value + `::text[]::text, '(?<=[{,]")\n', '\&\&', 'g')::xml[]`
+	}
+	return value
+}
+
 // readSample returns the tuple, the send format and the text of each row of the table sample.
 func (o *oracle) readSample(t testing.TB) [][][]byte {
 	t.Helper()
+	value := formatPrintableSQL("value", pgserver.MustQueryValue[string](t, o.conn, "SELECT format_type(atttypid, NULL) FROM pg_attribute WHERE attrelid = to_regclass('sample') AND attname = 'value'"))
 	rows := queryRaw(t, o.conn, `
-		SELECT substr(page, lp_off + 1, lp_len), value, value
+		SELECT substr(page, lp_off + 1, lp_len), `+value+", "+value+`
 		FROM generate_series(0, pg_relation_size('sample') / 8192 - 1) block, get_raw_page('sample', block) page, heap_page_items(page), sample
 		WHERE sample.ctid = t_ctid`, 0, []int16{1, 1, 0})
 	if expected := pgserver.MustQueryValue[int](t, o.conn, "SELECT count(*) FROM sample"); len(rows) != expected || expected == 0 {
@@ -168,7 +180,7 @@ func (o *oracle) checkSample(t testing.TB, typeName string) {
 		if err != nil || !differentText.MatchString(typeName) && string(text) != "0"+string(serverText) {
 			t.Fatalf("AppendText: expected %.300q, actual %.300q, error %v", serverText, text, err)
 		}
-		query := "SELECT $1::" + typeName
+		query := "SELECT " + formatPrintableSQL("$1::"+typeName, typeName)
 		if actual := queryRaw(t, o.reader, query, 0, []int16{1}, text[1:])[0][0]; !bytes.Equal(actual, expected) {
 			t.Fatalf("text %.300q of %.300q: expected %.300q when read back, actual %.300q", text[1:], serverText, expected, actual)
 		}
