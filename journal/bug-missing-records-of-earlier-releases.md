@@ -16,6 +16,17 @@ or descendant, it is retired at an unknown time. A table's expressions are recor
 
 **Cost.** One request to the relay for such an entry.
 
-**Open.** `SET EXPRESSION` directly before a `resync` still goes unnoticed if the table has had no copy or schema change since the upgrade or adoption
-(`resync_after_upgrade_keeps_generated_expression`). The former expression is then stored nowhere, and a confirmation would stop the first `resync` of every
-table with a generated column.
+## A resync without a record of the expression
+
+**Symptom.** `SET EXPRESSION` directly before a `resync` went unnoticed if the table had had no copy or schema change since the upgrade or adoption
+(`resync_after_upgrade_keeps_generated_expression`). The former expression was stored nowhere.
+
+**Fix.** The plan of a copy has a hash of the SQL text of each generated column. Without a record, a table that is resynchronized or returns to the slice
+continues only if its own expression has that hash, and otherwise needs the confirmation. The change that announces a copy no longer writes the first record.
+
+**Rejected.** The digest of the node tree contains OIDs, so it would have stopped every column that calls a user-defined function. A confirmation without any comparison
+would have stopped all.
+
+**Test.** The last three scenarios of `earlier_records.txt`.
+
+**Cost.** One query of the publisher for each copied table with such a column, and a field in the plan. An expression that differs on purpose needs one confirmation.

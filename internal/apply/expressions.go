@@ -1,12 +1,14 @@
 package apply
 
 import (
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
-// checkCopiedExpressions calls recordExpressions for the tables of a Copy entry, whose DDL may never have been in the stream.
+// checkCopiedExpressions calls recordCopiedExpressions for the tables of a Copy entry, whose DDL may never have been in the stream.
 func (w *entryWriter) checkCopiedExpressions() error {
 	if w.copy.staged == nil {
 		return nil // finishCopy reports that
@@ -15,7 +17,8 @@ func (w *entryWriter) checkCopiedExpressions() error {
 		changes, err := entry.ParseSchemaChange(message)
 		for index := 0; err == nil && index < len(changes); index++ {
 			if change := &changes[index]; len(listGeneratedColumns(change.After)) > 0 {
-				err = w.queryTransaction(func() error { return columnEditor{newDDLRunner(w, change)}.recordExpressions(change) })
+				hashes := w.copy.staged.GetExpressionHashes(change.After.Table.Name)
+				err = w.queryTransaction(func() error { return columnEditor{newDDLRunner(w, change)}.recordCopiedExpressions(change, hashes) })
 			}
 		}
 		if err != nil {
@@ -40,27 +43,64 @@ func (e columnEditor) recordLastExpressions(change *schema.TableChange) error {
 	return e.recordExpressions(&schema.TableChange{Before: change.Before, After: change.Before})
 }
 
-// recordExpressions stores which expressions the unpublished generated columns stand for. If the change has no Before
-// that would show a new expression, it refuses one that differs from the last record.
+// recordExpressions stores which expressions the unpublished generated columns stand for. A change that
+// announces a copy leaves the first record of a column to recordCopiedExpressions.
 func (e columnEditor) recordExpressions(change *schema.TableChange) error {
+	return e.visitGeneratedColumns(change, func(table *ddl.Table, source schema.GeneratedColumn, isRecorded bool) error {
+		if !isRecorded && change.Before == nil && change.Rows == schema.RowsCopied {
+			return nil
+		}
+		return e.recordExpression(change, table, source)
+	})
+}
+
+// recordCopiedExpressions is recordExpressions at the end of a copy. publisherHashes is the result of copier.Result.GetExpressionHashes.
+// Without a record of the former expression, only an equal one on the subscriber proves that it has missed no SET EXPRESSION.
+func (e columnEditor) recordCopiedExpressions(change *schema.TableChange, publisherHashes sqlconn.ExpressionHashes) error {
+	return e.visitGeneratedColumns(change, func(table *ddl.Table, source schema.GeneratedColumn, isRecorded bool) error {
+		if column := table.FindColumn(source.Name); !isRecorded && publisherHashes != nil && column.NeedsConfirmation(source) {
+			if hashes, err := sqlconn.ReadExpressionHashes(e.sessionContext, e.store.Conn, table.OID); err != nil {
+				return err
+			} else if hashes[column.Number] != publisherHashes[source.Number] {
+				return e.newExpressionError(table, source, "has another expression on the publisher, which may have changed")
+			}
+		}
+		return e.recordExpression(change, table, source)
+	})
+}
+
+// visitGeneratedColumns calls visit for each unpublished generated column that the subscriber's table generates too.
+func (e columnEditor) visitGeneratedColumns(change *schema.TableChange, visit func(table *ddl.Table, source schema.GeneratedColumn, isRecorded bool) error) error {
 	for _, source := range listGeneratedColumns(change.After) {
 		table, err := e.readTable(change)
 		if table == nil {
 			return err
 		}
-		column := table.FindColumn(source.Name)
-		if column == nil || !column.IsGenerated || source.ExpressionDigest == 0 {
+		if column := table.FindColumn(source.Name); column == nil || !column.IsGenerated || source.ExpressionDigest == 0 {
 			continue
 		}
-		hasChanged, err := e.store.RecordExpression(e.sessionContext, table.OID, change.GetTableOID(), source)
+		isRecorded, err := e.store.HasExpression(e.sessionContext, table.OID, source.Name)
+		if err == nil {
+			err = visit(table, source, isRecorded)
+		}
 		if err != nil {
 			return err
 		}
-		if hasChanged && change.Before == nil && column.NeedsConfirmation(source) {
-			return failure.New(failure.CodeSubscriberSchema, "it is not published, and the publisher has changed its expression since the table was last replicated; "+
-				"replace it by one with the same expression if that differs, and then confirm it").
-				WithTable(table.Name).WithColumn(column.Name).WithRepairSQL(e.getExpressionConsentSQL(column, source))
-		}
 	}
 	return nil
+}
+
+// recordExpression refuses an expression that differs from the last record, if change has no Before that would show a new one.
+func (e columnEditor) recordExpression(change *schema.TableChange, table *ddl.Table, source schema.GeneratedColumn) error {
+	hasChanged, err := e.store.RecordExpression(e.sessionContext, table.OID, change.GetTableOID(), source)
+	if hasChanged && change.Before == nil && table.FindColumn(source.Name).NeedsConfirmation(source) {
+		return e.newExpressionError(table, source, "the publisher has changed its expression")
+	}
+	return err
+}
+
+func (e columnEditor) newExpressionError(table *ddl.Table, source schema.GeneratedColumn, reason string) error {
+	return failure.New(failure.CodeSubscriberSchema, "it is not published, and %s since the table was last replicated; "+
+		"replace it by one with the same expression if that differs, and then confirm it", reason).
+		WithTable(table.Name).WithColumn(source.Name).WithRepairSQL(e.getExpressionConsentSQL(table.FindColumn(source.Name), source))
 }

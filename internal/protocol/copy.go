@@ -111,6 +111,8 @@ type TablePlan struct {
 	// IdentityColumns lists the indexes of the columns that RangeRequest.KeyColumns may use.
 	IdentityColumns []int  `json:"identity_columns"`
 	Scans           []Scan `json:"scans"`
+	// ExpressionHashes is empty unless the table has an unpublished generated column.
+	ExpressionHashes map[int16]string `json:"expression_hashes,omitzero"` // see sqlconn.ExpressionHashes
 	// OutdatedReason tells why this snapshot cannot deliver the table, or is empty.
 	OutdatedReason string `json:"outdated_reason,omitzero"`
 

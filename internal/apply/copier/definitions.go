@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
@@ -43,6 +44,16 @@ func (r *Result) ListDefinitions(includesMapped bool) (messages []entry.Message)
 		}
 	}
 	return messages
+}
+
+// GetExpressionHashes returns the publisher's hashes for a table whose schema changes the subscription has missed,
+// by a resync or outside the slice, and nil for any other. It follows GetClaimSQL.
+func (r *Result) GetExpressionHashes(name schema.TableName) sqlconn.ExpressionHashes {
+	index, _ := r.FindSource(name)
+	if table := r.tables[index]; table.history.IsReplicated && (r.policy.IsInitial || table.history.IsRetired) {
+		return table.plan.ExpressionHashes
+	}
+	return nil
 }
 
 // GetLockSQL returns the statement that locks the tables which lack a published column, and with addsPartitions the

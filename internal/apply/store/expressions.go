@@ -17,3 +17,10 @@ func (s *Store) RecordExpression(ctx context.Context, table, publisherOID pg.OID
 		s.ID, table, source.Name, publisherOID, source.ExpressionDigest, source.StructureDigest).Scan(&hasChanged)
 	return hasChanged, err
 }
+
+// HasExpression reports whether RecordExpression has stored an expression for a column of table.
+func (s *Store) HasExpression(ctx context.Context, table pg.OID, columnName string) (isRecorded bool, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgfanout.generated_expressions WHERE subscription_id = $1 AND table_oid = $2::oid AND name = $3)",
+		s.ID, table, columnName).Scan(&isRecorded)
+	return isRecorded, err
+}

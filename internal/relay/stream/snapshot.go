@@ -201,8 +201,13 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 		IsFullyPublished: target.IsFullyPublished, IdentityColumns: table.listIdentityColumns(), IsFinished: staged.isFinished(target, endLSN),
 		HasRowFilter: target.CopyFilters != nil,
 	}
-	if plan.IsFinished {
+	var err error
+	if plan.ExpressionHashes, err = s.readExpressionHashes(ctx, table); protocol.HasCode(err, protocol.CodeCopyOutdated) {
+		plan.IsFinished, plan.OutdatedReason = false, err.Error()
 		return plan, nil
+	}
+	if plan.IsFinished || err != nil {
+		return plan, err
 	}
 	if staged != nil {
 		staged.describeReuse(&plan, target)
@@ -215,10 +220,12 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 			"table %s: its latest schema change, or a commit before that, is not yet visible on the publisher", target.Table.Name))
 		return plan, nil
 	}
-	var err error
-	plan.Scans, err = s.planGuardedScans(ctx, table)
+	err = s.runGuarded(ctx, table, func(conn *pgx.Conn) (err error) {
+		plan.Scans, err = table.planScans(ctx, conn)
+		return err
+	})
 	if protocol.HasCode(err, protocol.CodeCopyOutdated) {
-		plan.OutdatedReason = err.Error()
+		plan.Scans, plan.OutdatedReason = nil, err.Error()
 		return plan, nil
 	}
 	// A table without a key is not refreshed, and keeps its snapshot.
@@ -228,19 +235,31 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 	return plan, err
 }
 
-// planGuardedScans plans on a connection for ranges, which the guard can terminate.
-func (s *Snapshot) planGuardedScans(ctx context.Context, table *copiedTable) (scans []protocol.Scan, err error) {
+func (s *Snapshot) readExpressionHashes(ctx context.Context, table *copiedTable) (hashes sqlconn.ExpressionHashes, err error) {
+	oid := table.target.Table.OID
+	if definition := s.state.Relations.Get(oid).Definition; definition == nil || len(definition.GeneratedColumns) == 0 {
+		return nil, nil
+	}
+	err = s.runGuarded(ctx, table, func(conn *pgx.Conn) (err error) {
+		hashes, err = sqlconn.ReadExpressionHashes(ctx, conn, oid)
+		return err
+	})
+	return hashes, err
+}
+
+// runGuarded calls query in the snapshot, on a connection for ranges, which the guard can terminate.
+func (s *Snapshot) runGuarded(ctx context.Context, table *copiedTable, query func(*pgx.Conn) error) error {
 	conn, err := s.connections.takeConnection(ctx)
 	if err != nil {
-		return nil, s.planner.classifyAccessError(err)
+		return s.planner.classifyAccessError(err)
 	}
 	defer s.connections.returnConnection(conn)
 	if err = publisher.BeginAtSnapshot(ctx, conn, s.name); err == nil {
-		scans, err = table.planScans(ctx, conn)
+		err = query(conn)
 	}
 	_, _ = conn.Exec(ctx, "ROLLBACK") // it fails only if the connection has ended, and with it the transaction
 	if err != nil {
-		return nil, s.planner.classifyCopyError(table.describeError(ctx, conn, err))
+		return s.planner.classifyCopyError(table.describeError(ctx, conn, err))
 	}
-	return scans, nil
+	return nil
 }

@@ -1,0 +1,20 @@
+package sqlconn
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+)
+
+// ExpressionHashes has, by attnum, a hash of the SQL text of each generated column of a table. Unlike a digest of
+// the node tree, it depends on no OID and no attnum, so it can be compared between servers.
+type ExpressionHashes map[int16]string
+
+// ReadExpressionHashes waits for an exclusive lock on table.
+func ReadExpressionHashes(ctx context.Context, conn *pgx.Conn, table pg.OID) (hashes ExpressionHashes, err error) {
+	err = conn.QueryRow(ctx, `SELECT json_object_agg(adnum, encode(sha256(textsend(pg_get_expr(adbin, adrelid))), 'hex')) FROM pg_attrdef
+		WHERE adrelid = $1 AND (SELECT attgenerated <> '' FROM pg_attribute WHERE attrelid = $1 AND attnum = adnum)`, table).Scan(&hashes)
+	return hashes, err
+}
