@@ -39,6 +39,7 @@ type Pairing struct {
 	wasUnlogged       bool
 	hasUpdates        bool // rows were updated before the rewrite
 	isConfirmed       bool
+	isKeyComputed     bool // see hasComputedKey
 	hasDroppedColumns bool // by the rewrite's transaction; they may have told rows apart
 	// The other fields hold, as SQL, the values that both versions of a row have.
 	keyValues, unconvertedValues, convertedValues []string
@@ -102,7 +103,7 @@ func IdentifyRewrite(messageChanges []*schema.TableChange) (source store.SourceE
 func (t *Table) PlanPairing(change *schema.TableChange, rewrite store.SourceExpression, request store.RewriteRequest) Pairing {
 	key := t.listKeyColumns(change)
 	pairing := Pairing{KeyState: t.getKeyState(change, key), KeptColumns: t.ListKeptColumns(change), hasDroppedColumns: len(change.DroppedColumns) > 0}
-	pairing.wasUnlogged = change.Rewrite.WasUnlogged
+	pairing.wasUnlogged, pairing.isKeyComputed = change.Rewrite.WasUnlogged, hasComputedKey(change, key)
 	kept := pairing.KeptColumns[0]
 	pairing.ConsentSQL = store.GetExpressionConsentSQL(kept.OwnerOID, rewrite)
 	pairing.RequestSQL = request.GetRecordSQL(kept.OwnerOID)
@@ -139,6 +140,13 @@ func (t *Table) PlanPairing(change *schema.TableChange, rewrite store.SourceExpr
 // isConverted reports whether a USING clause may have computed a column. A change log before version 3 shows only changed types.
 func isConverted(change *schema.TableChange, after schema.Column) bool {
 	return slices.Contains(change.Rewrite.ConvertedColumns, after.Number) || hasChangedType(change, after)
+}
+
+// hasComputedKey reports whether only a USING clause for a column of key can have caused a rewrite.
+func hasComputedKey(change *schema.TableChange, key []schema.Column) bool {
+	return len(change.Rewrite.ConvertedColumns) > 0 && !slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool {
+		return change.IsColumnNew(after.Number) || hasChangedType(change, after) || isConverted(change, after) && !slices.Contains(key, after)
+	})
 }
 
 // formatComparedValue gives a number the same text in every scale.
@@ -247,7 +255,7 @@ func formatDigest(values []string) string {
 // would give other values. It evaluates unpairedSQL if a row with values has vanished while another has appeared, or if
 // the uncertain rows of a group have different values. It evaluates ambiguousSQL if rows with different values have the same
 // listConstantValues. No value shows whether those have moved, and neither does their order, which differs between servers.
-// Retired columns do not count there, because a conversion that changes no key would stop too.
+// Retired columns would stop a conversion that changes no key, so they count only after hasComputedKey, in rows whose order differs.
 func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, unpairedSQL, ambiguousSQL string) string {
 	formatInsert := func(names []string, values, source string) string {
 		list := ""
@@ -267,6 +275,9 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 		}
 		if source == previous && p.KeyState != KeyUnchanged {
 			items = append(items, formatDigest(p.listConstantValues())+" AS previous_constant")
+		}
+		if p.isKeyComputed {
+			items = append(items, "row_number() OVER (ORDER BY ctid) AS "+prefix+"_position")
 		}
 		if matchValues == nil {
 			items[0] = "NULL::bytea AS digest" // matches no row
@@ -303,6 +314,11 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 	}
 	if p.KeyState != KeyUnchanged && !p.isConfirmed && localValues != nil {
 		isAmbiguous = "EXISTS (SELECT FROM paired WHERE is_previous GROUP BY previous_constant" + formatHaving(localValues) + " AND count(DISTINCT digest) > 1)"
+	}
+	if p.KeyState != KeyUnchanged && !p.isConfirmed && p.isKeyComputed {
+		const rankSQL = "rank() OVER (PARTITION BY previous_constant ORDER BY "
+		isAmbiguous += " OR EXISTS (SELECT FROM (SELECT *, " + rankSQL + "previous_position) <> " + rankSQL + "staged_position) AS has_moved" +
+			" FROM paired WHERE is_previous AND is_staged) ranked WHERE has_moved GROUP BY previous_constant" + having + ")"
 	}
 	return "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
 		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), strings.Join(slices.Concat(values, keptValues), ", "), "paired WHERE is_previous AND is_staged") + ")" +
