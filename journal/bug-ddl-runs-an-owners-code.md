@@ -39,7 +39,7 @@ it would admit every owner, and miss the schemas of earlier releases.
 
 **New columns.** An independent test of applications, by a model (`domain_column_blocks_created_table`), found that a table which the applier had created stopped at a later column of such a domain.
 The table now passes to the domain's owner under the conditions for a new one, if it is empty or that role may read it, and has no local column, trigger or row security.
-Otherwise the role would gain rows by creating a type, so the stop and its repair SQL remain. `owner_schemas.txt` has these cases.
+Otherwise the role would gain rows by creating a type, so a new column [gets the base type](bug-domain-column-stops-unreadable-table.md), and a conversion stops with repair SQL. `owner_schemas.txt` has these cases.
 
 Scenarios around that fix found more stops: a first copy, which has no replicated table yet, a new intermediate parent, and a parent that moves to a new schema. All now continue.
 Repair SQL that did not create a new table also got that table's constraints, and so failed (`entering_objects.txt`).

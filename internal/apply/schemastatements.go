@@ -116,6 +116,11 @@ func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 		if err := e.transferAlteredTable(statement.AlteredTable, statement.NewTypes); err != nil {
 			return err
 		}
+		if needsBaseType, err := e.needsBaseType(statement); err != nil {
+			return err
+		} else if needsBaseType {
+			return e.executeStatement(*statement.WithoutDomains)
+		}
 		if err := e.grantSchemaUsage(statement.AlteredTable, statement.NewTypes); err != nil {
 			return err
 		}

@@ -2,12 +2,14 @@ package apply
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -105,18 +107,44 @@ func (e *ddlRunner) transferAlteredTable(table pg.OID, typeNames []string) error
 	if len(members) == 0 {
 		return err
 	}
-	if !isReadable {
-		if hasRows, err := e.hasRowsIn(table, name.Quote()); hasRows || err != nil {
+	memberNames := make([]schema.TableName, len(members))
+	for index, member := range members {
+		if memberNames[index], err = e.readTableName(member); err != nil {
 			return err
 		}
 	}
-	for _, member := range members {
-		if name, err = e.readTableName(member); err == nil {
-			err = e.transferTable(ownedTable, name, typeNames)
+	if !isReadable {
+		if hasRows, err := e.hasRowsIn(table, name.Quote()); hasRows || err != nil || slices.ContainsFunc(memberNames, e.awaitsRows) {
+			return err
 		}
-		if err != nil {
+	}
+	for _, memberName := range memberNames {
+		if err = e.transferTable(ownedTable, memberName, typeNames); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// awaitsRows reports whether a rewrite or a copy replaces the rows of a table, which may be empty meanwhile.
+func (e *ddlRunner) awaitsRows(name schema.TableName) bool {
+	return slices.ContainsFunc(e.messageChanges, func(change *schema.TableChange) bool {
+		return change.After != nil && change.After.Table.Name == name && (change.Rows == schema.RowsCopied || change.HasRemoval(schema.RemovalRewritten))
+	})
+}
+
+// needsBaseType follows transferAlteredTable. It reports whether statement.WithoutDomains must replace statement, because the code
+// of a domain could not be confined. The publisher has already checked the values.
+func (e *ddlRunner) needsBaseType(statement ddl.Statement) (bool, error) {
+	if statement.WithoutDomains == nil {
+		return false, nil
+	}
+	if owner, err := target.FindTypeOwner(e.sessionContext, e.store.Conn, statement.AlteredTable, statement.NewTypes); owner == "" {
+		return false, err
+	}
+	_, err := e.loadOwnerForTypes(statement)
+	if _, isRefused := errors.AsType[*failure.Error](err); !isRefused {
+		return false, err
+	}
+	return true, nil
 }

@@ -75,24 +75,38 @@ func (g *Generator) AddColumn(change *schema.TableChange, column schema.Column, 
 	if table.IsPartition {
 		owner, ownerOID = table.Ancestors[len(table.Ancestors)-1], table.AncestorOIDs[len(table.AncestorOIDs)-1]
 	}
-	statement := g.addColumnStatement(owner, ownerOID, column)
+	var defaultClause, constraintClause string
 	switch {
 	case value != nil:
-		statement.SQL += " DEFAULT " + pg.QuoteLiteral(*value)
+		defaultClause = " DEFAULT " + pg.QuoteLiteral(*value)
 	case column.Type.OID >= pg.FirstNormalOID:
-		statement.SQL += " DEFAULT NULL" // the subscriber's domain may have a default
-	default:
-		return
+		defaultClause = " DEFAULT NULL" // the subscriber's domain may have a default
 	}
 	if value != nil && isNotNull(change.After, column.Number) && !table.IsPartition {
-		statement.ScriptSQL = statement.SQL // earlier rows of the transaction lack the column
-		statement.SQL += " NOT NULL"
+		constraintClause = " NOT NULL"
 	}
-	g.addStatement("ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT", owner, pg.QuoteIdentifier(column.Name))
+	buildStatement := func(column schema.Column) Statement {
+		statement := newColumnStatement(owner, ownerOID, column)
+		statement.ScriptSQL = statement.SQL + defaultClause // earlier rows of the transaction lack the column
+		statement.SQL += defaultClause + constraintClause
+		return statement
+	}
+	statement := buildStatement(column)
+	if base := removeDomains(column); base.Type != column.Type {
+		statement.WithoutDomains = new(buildStatement(base))
+	}
+	g.Statements = append(g.Statements, statement)
+	if defaultClause != "" {
+		g.addStatement("ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT", owner, pg.QuoteIdentifier(column.Name))
+	}
 }
 
-func (g *Generator) addColumnStatement(tableSQL string, table pg.OID, column schema.Column) *Statement {
-	statement := g.addStatement("ALTER TABLE %s ADD COLUMN %s", tableSQL, formatColumn(column))
+func (g *Generator) addColumnStatement(tableSQL string, table pg.OID, column schema.Column) {
+	g.Statements = append(g.Statements, newColumnStatement(tableSQL, table, column))
+}
+
+func newColumnStatement(tableSQL string, table pg.OID, column schema.Column) Statement {
+	statement := Statement{SQL: "ALTER TABLE " + tableSQL + " ADD COLUMN " + formatColumn(column)}
 	statement.addNewType(table, column)
 	statement.AddsCode = statement.NewTypes != nil
 	return statement

@@ -36,8 +36,8 @@ func (c *Catalog) ListConversions(change *schema.TableChange) (conversions []Con
 			continue
 		}
 		before := findEarlierColumn(change, after)
-		if before != nil && c.hadTypeOf(column, *before) && hasChangedType(change, after) ||
-			before == nil && !column.isWiderThan(after) && (isLeftover(change, table, column) || column.IsCreated) {
+		if before != nil && (c.hadTypeOf(column, *before) || c.hasBaseTypeOf(column, *before)) && hasChangedType(change, after) ||
+			before == nil && !column.isWiderThan(after) && !c.hasBaseTypeOf(column, after) && (isLeftover(change, table, column) || column.IsCreated) {
 			conversions = append(conversions, Conversion{column, after})
 		}
 	}

@@ -44,6 +44,8 @@ type Statement struct {
 	// NewTypes lists, as SQL, the user-defined types that the statement gives columns of AlteredTable. It evaluates their constraints.
 	NewTypes     []string
 	AlteredTable pg.OID
+	// WithoutDomains adds the same column with the base type of its domain, or is nil.
+	WithoutDomains *Statement
 	// CreatedTable is the change whose table the statement creates, or nil.
 	CreatedTable *schema.TableChange
 	// Ancestor is the table whose constraints CreatedTable takes, or 0.
