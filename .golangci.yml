@@ -67,7 +67,7 @@ linters:
         apply:
           files: ["**/internal/apply/**", "!$test", "!**/targettest/**"]
           list-mode: lax
-          allow: [pgfanout/internal/apply, pgfanout/internal/base, pgfanout/internal/config, pgfanout/internal/format, pgfanout/internal/protocol]
+          allow: [pgfanout/internal/apply, pgfanout/internal/base, pgfanout/internal/config, pgfanout/internal/decode/wal, pgfanout/internal/format, pgfanout/internal/protocol]
           deny: [{ pkg: pgfanout/ }]
         schedule:
           files: ["**/internal/apply/schedule/**", "!$test"]

@@ -1,17 +1,25 @@
 # A PREPARE that was sent again followed a later publication
 
-**Found by** an independent test of crash recovery, by a model (`core/replaced_prepare_follows_later_publication`).
+**Found by** independent tests of crash recovery and of failovers, by a model (`core/replaced_prepare_follows_later_publication`, `ledger/resent_prepare_follows_copy_of_other_table`).
 
-**Symptom.** `publish` changed while a transaction was in doubt. Prepared again after a crash, it committed other changes than it would have without the crash.
+**Symptom.** `publish` changed, or a table left the publication, while a transaction was in doubt. Prepared again after a crash or for a copy, it committed other changes than it would have otherwise.
 
 **Cause.** The relay filtered it by the publications at the stream's position. Most changes of a publication require a copy, which prepares the transaction anew. A change of actions or the removal of a table does not.
 
-**Fix.** For a table that is not fully published, such an entry has the actions at its PREPARE, or at the subscriber's last copy if that is later. The stream request has that copy's position.
+**Fix.** While a PREPARE is unresolved, the applier records the position of each table's copy and departure, and sends those with its stream request.
 
-**Rejected.** The union of both sets of actions, which needs no position: a `resync` could then not avoid a DELETE that stops the subscription.
+- For a table that is not fully published, the entry has the actions at its PREPARE, or at that table's last copy if that is later.
+- It keeps its rows of a table that has left since, under the schema of the departure. That excludes a table that awaited a copy then, or that the subscriber has dropped or given to another subscription.
+- Such a transaction records its XID, so that `pgfanout.has_later_rows` does not take its rows for local ones when the table returns.
+
+**Rejected.**
+
+- The union of both sets of actions, which needs no position: a `resync` could then not avoid a DELETE that stops the subscription.
+- One position for the last copy of any table, which was the first fix. The copy of another table then changed the transaction.
+- Deriving the departed tables from the publications at the PREPARE. Those do not show whether the subscriber had received the table's rows.
 
 **Test.** `testbed/compat/testdata/resent_prepares.txt`.
 
-**Cost.** One field in the stream request, and for such tables a second read of the log near the resent entries.
+**Cost.** Two tables in the store, one field in the stream request, and a second read of the log near the resent entries. A local change of a retired table can now conflict with such a transaction; repairing the row or dropping the table resumes it.
 
-**Open.** The entry still lacks the rows of a table that has left the publication, as its commit does with `two_phase = false`. The script shows that. Sending them was examined but not implemented: the subscriber's owner may have dropped, altered or written the retired table, and `pgfanout.has_later_rows` would take the new rows for local ones and refuse the table's return. The applier would have to omit the rows in the first cases, and record its XID with the retirement.
+**Unchanged.** A transaction whose outcome commits with a copy follows the publications at its commit, as it does with `two_phase = false`.

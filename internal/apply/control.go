@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 )
 
 // controlTimeout bounds a query on a connection that writes no rows.
@@ -18,6 +19,8 @@ type controlConnection struct {
 	processContext   context.Context
 	sessionContext   context.Context
 	activity         *activity
+	// lastDepartureLSN is above the Prepare entries that can have rows of a retired table.
+	lastDepartureLSN pg.LSN
 }
 
 // runWithTimeout runs queries on the connection. They outlast the session's cancellation, which would

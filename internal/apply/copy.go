@@ -141,7 +141,7 @@ func (w *partWriter) prepareInserts(writer *target.Writer, id store.ID, messages
 			w.beginWrites(writer)
 			return err
 		case entry.MessageEnd:
-			return w.prepareWrites(id)
+			return w.prepareWrites(id, 0) // it writes only copied tables
 		default:
 			row, err := entry.ParseRow(message)
 			if err != nil {
@@ -333,6 +333,7 @@ func (w *copyWriter) finishCopy() error {
 		return err
 	}
 	w.store.ID.QueueConsentReset(w.writer.Conn)
+	w.queueTablePositions()
 	w.store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)
 	w.sequencer.SetSettings(order.Settings{Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase})
 	return nil

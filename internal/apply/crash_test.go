@@ -115,14 +115,61 @@ func TestTransactionThatSurvivesOneCrashCommitsUnreplaced(t *testing.T) {
 	requireText(t, subscriber.Database, "SELECT xmin FROM payment", xid)
 }
 
-// The standby keeps the transactions that its primary has lost, and replays the removal of their rows.
-func TestFailoverAfterCrashCommitsPreparedRows(t *testing.T) {
-	top, subscriber := start(t, "CREATE TABLE payment (id int PRIMARY KEY)", "")
+func startSubscriberStandby(t *testing.T, subscriber *topology.Subscriber) topology.Database {
+	t.Helper()
 	standby := subscriber.Database
 	var err error
 	standby.Server, err = subscriber.Server.StartStandby(t.Context(), "standby", pgserver.Options{})
 	topology.RequireNoError(t, err)
 	t.Cleanup(func() { topology.RequireNoError(t, standby.Server.Close()) })
+	return standby
+}
+
+func flushToStandby(t *testing.T, subscriber *topology.Subscriber, standby topology.Database) {
+	t.Helper()
+	subscriber.MustExec(t, "CREATE TABLE flushed ()")
+	lsn := subscriber.MustQueryText(t, "SELECT pg_current_wal_flush_lsn()")
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
+		if standby.MustQueryText(t, "SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn", lsn) != "true" {
+			return fmt.Errorf("the standby has not replayed LSN %s", lsn)
+		}
+		return nil
+	}))
+}
+
+func TestTransactionThatSurvivesAFailoverCommitsUnreplaced(t *testing.T) {
+	t.Parallel()
+	for name, isSwitchover := range map[string]bool{"crash": false, "switchover": true} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := start(t, "CREATE TABLE payment (id int PRIMARY KEY)", "")
+			subscriber.MustExec(t, "ALTER SYSTEM SET wal_keep_size = '64MB'") // the promotion's checkpoint precedes the applier's start
+			standby := startSubscriberStandby(t, subscriber)
+			top.Publisher.MustExec(t, getPaymentSQL(1))
+			top.RequireConverged(t)
+			xid := subscriber.MustQueryText(t, "SELECT transaction FROM pg_prepared_xacts")
+			subscriber.Applier.Kill()
+			subscriber.MustExec(t, "CREATE TABLE padding AS SELECT generate_series(1, 50000); SELECT pg_switch_wal()")
+			flushToStandby(t, subscriber, standby)
+			if isSwitchover {
+				topology.RequireNoError(t, subscriber.Server.Stop(t.Context()))
+			} else {
+				subscriber.Server.Kill()
+			}
+			topology.RequireNoError(t, standby.Server.Promote(t.Context()))
+			subscriber.Database = standby
+			topology.RequireNoError(t, top.WriteConfig())
+			topology.RequireNoError(t, subscriber.Applier.Start())
+			top.Publisher.MustExec(t, "COMMIT PREPARED '1'")
+			top.RequireConverged(t)
+			requireText(t, standby, "SELECT xmin FROM payment", xid)
+		})
+	}
+}
+
+// The standby keeps the transactions that its primary has lost, and replays the removal of their rows.
+func TestFailoverAfterCrashCommitsPreparedRows(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE payment (id int PRIMARY KEY)", "")
+	standby := startSubscriberStandby(t, subscriber)
 	for id := 1; id <= 3; id++ {
 		top.Publisher.MustExec(t, getPaymentSQL(id))
 	}
@@ -133,14 +180,7 @@ func TestFailoverAfterCrashCommitsPreparedRows(t *testing.T) {
 	subscriber.MustExec(t, "SELECT pg_create_physical_replication_slot('retention', true)")
 	crashInCheckpoint(t, subscriber)
 	subscriber.MustExec(t, "VACUUM payment")
-	subscriber.MustExec(t, "CREATE TABLE flushed ()")
-	lsn := subscriber.MustQueryText(t, "SELECT pg_current_wal_flush_lsn()")
-	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
-		if standby.MustQueryText(t, "SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn", lsn) != "true" {
-			return fmt.Errorf("the standby has not replayed LSN %s", lsn)
-		}
-		return nil
-	}))
+	flushToStandby(t, subscriber, standby)
 	subscriber.Server.Kill()
 	topology.RequireNoError(t, standby.Server.Promote(t.Context()))
 	subscriber.Database = standby

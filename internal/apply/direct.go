@@ -54,7 +54,7 @@ func (d *directApplier) CommitChanges(batch *order.Batch) error {
 }
 
 func (d *directApplier) PrepareChanges() error {
-	return d.finishEntry(func(w *entryWriter) error { return w.prepareWrites(w.store.ID) })
+	return d.finishEntry(func(w *entryWriter) error { return w.prepareWrites(w.store.ID, w.lastDepartureLSN) })
 }
 
 func (d *directApplier) finishEntry(step func(*entryWriter) error) error {

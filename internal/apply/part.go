@@ -183,9 +183,9 @@ func (w *partWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
 }
 
 // prepareWrites ends the transaction of a Prepare entry.
-func (w *partWriter) prepareWrites(id store.ID) error {
+func (w *partWriter) prepareWrites(id store.ID, lastDepartureLSN pg.LSN) error {
 	return w.finishWrites(func(conn *pipeline.Conn) {
-		(&prepareTransaction{header: *w.header}).queueStart(conn, id, 0)
+		(&prepareTransaction{header: *w.header, lastDepartureLSN: lastDepartureLSN}).queueStart(conn, id, 0)
 		conn.QueueUnnamed()
 	})
 }

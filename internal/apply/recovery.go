@@ -12,9 +12,10 @@ import (
 
 // recoveredState is what a session finds on the subscriber.
 type recoveredState struct {
-	sequencer *order.Sequencer
-	state     *order.State
-	omissions store.Omissions
+	sequencer      *order.Sequencer
+	state          *order.State
+	omissions      store.Omissions
+	tablePositions []protocol.TablePosition
 }
 
 // recoverState fences the earlier sessions and reads the state that they left.
@@ -63,10 +64,6 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	if err != nil {
 		return nil, err
 	}
-	lastCopyLSN, err := subscriberStore.ReadLastCopyLSN(ctx)
-	if err != nil {
-		return nil, err
-	}
 	crashState, err := subscriberStore.ReadCrashState(ctx)
 	if err == nil {
 		err = subscriberStore.RollBackRestoredAdopted(ctx)
@@ -78,7 +75,7 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	sequencer, err := order.Recover(ctx, order.Options{
 		Store: subscriberStore, RunWithTimeout: control.runWithTimeout, Memory: &a.memory, CrashState: crashState,
 		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.replayed, IsCoalescing: a.subscription.IsCoalescing(),
-		LastCopyLSN: lastCopyLSN, OnAdoptedEnd: a.progress.removeAdopted,
+		OnAdoptedEnd: a.progress.removeAdopted,
 		OnRollback: func(count int) {
 			a.logger.Warn("rolling back prepared transactions whose locks are needed; they are prepared again, unless a copy has their outcome", "count", count)
 		},
@@ -99,6 +96,9 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	state := sequencer.GetState()
 	a.progress.startSession(state.Clone(), sequencer.ListAdopted())
 	recovered := &recoveredState{sequencer: sequencer, state: state}
+	if recovered.tablePositions, err = control.loadTablePositions(ctx, sequencer); err != nil {
+		return nil, err
+	}
 	recovered.omissions, err = subscriberStore.LoadOmissions(ctx, state.Position.LSN)
 	return recovered, err
 }
@@ -125,7 +125,7 @@ func newStreamRequest(subscription *config.Subscription, state *order.State, pre
 	request := protocol.StreamRequest{
 		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, SessionID: sessionID,
 		PreparesToResend: prepares.ResentLSNs, PreparedLSNs: prepares.AwaitedLSNs, SkippedLSNs: prepares.SkippedLSNs, ContendedLSNs: prepares.ContendedLSNs,
-		LastCopyLSN: prepares.LastCopyLSN, MarksAllResolved: prepares.MarksAllResolved, KeepsPartitions: subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep,
+		MarksAllResolved: prepares.MarksAllResolved, KeepsPartitions: subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep,
 	}
 	for _, pending := range state.CopyTables {
 		request.CopyTables = append(request.CopyTables, protocol.PendingCopy{

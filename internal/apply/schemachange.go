@@ -120,7 +120,12 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 		// The message starts a transaction. In a Copy entry, the deferred checks of earlier ones use the old names.
 		w.partPlanner.FinishTransaction(w.part)
 	}
-	return w.copyMisreadTables(w.queryTransaction(func() error { return schemaEditor{newDDLRunner(w, changes...)}.applyChanges() }), changes)
+	return w.copyMisreadTables(w.queryTransaction(func() error {
+		if err := w.recordDepartures(changes); err != nil {
+			return err
+		}
+		return schemaEditor{newDDLRunner(w, changes...)}.applyChanges()
+	}), changes)
 }
 
 // discardModels forgets the tables of changes, and those whose names they take.

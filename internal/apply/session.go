@@ -95,7 +95,7 @@ func (s *session) recoverAndApply(conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	stream, err := s.openStream(recovered.state)
+	stream, err := s.openStream(recovered.state, recovered.tablePositions)
 	if err == nil {
 		err = s.startParts(&stream.Info, recovered, limits)
 	}
@@ -181,9 +181,10 @@ func (s *session) readLimits(ctx context.Context, conn *pgx.Conn) (limits sessio
 	return limits, err
 }
 
-func (s *session) openStream(state *order.State) (*protocol.Stream, error) {
+func (s *session) openStream(state *order.State, tablePositions []protocol.TablePosition) (*protocol.Stream, error) {
 	control := s.control
 	request := newStreamRequest(s.subscription, state, s.sequencer.GetRequest(), s.progress.getSessionID())
+	request.TablePositions = tablePositions
 	if !hasSamePendingCopies(&s.attempt.settings, &state.Settings) {
 		s.attempt = copyAttempt{settings: state.Settings}
 		s.copy = s.attempt

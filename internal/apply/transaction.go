@@ -5,6 +5,7 @@ import (
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 )
 
@@ -67,7 +68,8 @@ func (b *batchTransaction) describeFailure(err error) error {
 // prepareTransaction is one Prepare entry.
 type prepareTransaction struct {
 	plannedRows
-	header entry.Header
+	header           entry.Header
+	lastDepartureLSN pg.LSN // see controlConnection
 }
 
 func (p *prepareTransaction) queueFirstStatement(conn *pipeline.Conn, id store.ID) {
@@ -77,6 +79,9 @@ func (p *prepareTransaction) queueFirstStatement(conn *pipeline.Conn, id store.I
 // queueStart queues the marker, and parses PREPARE TRANSACTION as the unnamed statement.
 func (p *prepareTransaction) queueStart(conn *pipeline.Conn, id store.ID, wakeLock store.WakeLock) {
 	id.QueueMarker(conn, p.header.LSN, order.NewIdentity(p.header.Time), wakeLock)
+	if p.header.LSN < p.lastDepartureLSN {
+		id.QueueResentTransaction(conn, p.header.LSN)
+	}
 	conn.ParseUnnamed(store.GetPrepareSQL(p.header.GID))
 }
 

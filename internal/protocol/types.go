@@ -43,6 +43,15 @@ type TableName struct {
 	Name      []byte `json:"name"`
 }
 
+// TablePosition determines the rows of one target that a Prepare entry has when it is sent again.
+type TablePosition struct {
+	OID pg.OID `json:"oid"` // on the publisher
+	// CopyLSN is the position of the table's last copy, or 0. An earlier entry has the actions that were published there.
+	CopyLSN pg.LSN `json:"copy_lsn,omitzero"`
+	// DepartureLSN is the last position at which the slice had the table, or 0. An earlier entry keeps its rows of the table.
+	DepartureLSN pg.LSN `json:"departure_lsn,omitzero"`
+}
+
 // StreamRequest opens the stream of one subscription. The relay takes the publications and
 // two_phase from its own configuration.
 type StreamRequest struct {
@@ -55,8 +64,8 @@ type StreamRequest struct {
 	SessionID SessionID `json:"session_id,string"`
 	// PreparesToResend lists Prepare entries below Position that the relay sends before all others.
 	PreparesToResend []pg.LSN `json:"prepares_to_resend"`
-	// LastCopyLSN is the position of the subscriber's last copy, or 0. An earlier Prepare entry follows the publications of that position.
-	LastCopyLSN pg.LSN `json:"last_copy_lsn,omitzero"`
+	// TablePositions has the tables that were copied or have left the slice since the oldest unresolved Prepare entry.
+	TablePositions []TablePosition `json:"table_positions,omitzero"`
 	// PreparedLSNs lists the other Prepare entries below Position whose verdicts the subscriber awaits.
 	PreparedLSNs []pg.LSN `json:"prepared_lsns"`
 	// ContendedLSNs lists the Prepare entries from which StreamInfo.ResolvedLSNs is selected.

@@ -20,9 +20,6 @@ type Filter struct {
 	// ReadEarlierState returns the state before the entry at an LSN. It must be set while, and only while, the
 	// input is Prepare entries that precede the filter's state.
 	ReadEarlierState func(pg.LSN) (*schema.State, error)
-	// ReadDeliveredState, unless nil, returns a state with the publications under which the subscriber has last received the
-	// Prepare entry at an LSN. It may be set only while ReadEarlierState is.
-	ReadDeliveredState func(pg.LSN) (*schema.State, error)
 	// TracksRows makes a fixed filter account for every change. It then describes a TRUNCATE of some partitions by their
 	// bounds instead of requiring a copy, passes rows whose columns later DDL has changed, and reports each failure of an entry.
 	TracksRows bool
@@ -58,6 +55,9 @@ type Filter struct {
 
 	handleRowBlock RowBlockHandler // may be nil
 	isNarrowed     map[pg.OID]bool // see ReportRejectedChanges
+
+	deliveryHistory DeliveryHistory
+	departureSlices map[*schema.State]*slice // of the results of DeliveryHistory.ReadDepartureState
 
 	mergedTuple entry.Tuple // scratch space
 }
@@ -116,7 +116,7 @@ type entryDetails struct {
 	deferredTargets map[pg.OID]bool
 	keptSources     map[pg.OID]*keptSource
 	refilledTargets []*Table // until appendRefillEnd
-	hasOwnRoutes    bool     // by restorePreparedActions
+	hasOwnRoutes    bool     // by restorePreparedRoute
 }
 
 // NewFilter returns a filter that starts at an entry boundary where state is in force. It omits the
@@ -223,7 +223,7 @@ func (f *Filter) getRoute(id schema.TableID) (*route, error) {
 			return nil, err
 		}
 		f.limitMemory()
-		if r, err = f.restorePreparedActions(f.newRoute(table)); err != nil {
+		if r, err = f.restorePreparedRoute(f.newRoute(table)); err != nil {
 			return nil, err
 		}
 		f.addRoute(r)

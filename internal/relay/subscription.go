@@ -128,7 +128,7 @@ func (s *subscriptionStream) buildOptions() (stream.Options, error) {
 		options.PendingCopies = append(options.PendingCopies, entry.PendingCopy{Table: table.ToSchema(), Mode: table.Mode, LSN: table.LSN, IsRequested: table.IsRequested})
 	}
 	options.PreparedLSNs = slices.Concat(s.request.PreparedLSNs, options.PreparesToResend)
-	options.LastCopyLSN = s.request.LastCopyLSN
+	options.TablePositions = s.request.TablePositions
 	options.MarksAllResolved = s.request.MarksAllResolved
 	options.SkippedLSNs = s.request.SkippedLSNs
 	return options, nil

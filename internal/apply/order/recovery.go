@@ -188,14 +188,12 @@ type Request struct {
 	ContendedLSNs []pg.LSN
 	// MarksAllResolved requests entry.Header.IsResolved even if the verdict follows closely.
 	MarksAllResolved bool
-	LastCopyLSN      pg.LSN // see Options
 }
 
 // GetRequest must precede Start.
 func (s *Sequencer) GetRequest() Request {
 	isHeld := s.settings.IsHeld()
 	request := Request{
-		LastCopyLSN:   s.options.LastCopyLSN,
 		ResentLSNs:    s.table.listLSNs(func(t *transaction) bool { return t.isRequested }),
 		AwaitedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.isPending() || s.isWithheld(t) || t.recorded == skipped && !isHeld }),
 		SkippedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.actual == externallyCommitted || t.recorded == skipped }),

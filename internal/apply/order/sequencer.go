@@ -22,8 +22,9 @@ func (r LSNRange) containsEnd(endLSN pg.LSN) bool { return r.StartLSN < endLSN &
 // prepared again, as soon as a relay can send it.
 type CrashState struct {
 	MayHaveLostPrepares bool
-	// IsPromoted reports that the server has started as a standby. That has no evidence about the crashes of its primary,
-	// so every failover leaves unproven transactions. They stay prepared while in doubt, and are replaced before they commit.
+	// IsPromoted reports that the server has started as a standby. Only its WAL shows the crashes of its primary, so a
+	// failover leaves unproven transactions if the role cannot read that.
+	// They stay prepared while in doubt, and are replaced before they commit.
 	IsPromoted bool
 	// LostAdoptedLSNs has the adopted transactions that may have been lost.
 	LostAdoptedLSNs []pg.LSN
@@ -41,8 +42,6 @@ type Options struct {
 	Skip EntryID // of the last stop, if an operator has skipped it
 	// StopLSN is the entry of the last stop. It is tried alone, so that no later PREPARE runs ahead of it.
 	StopLSN pg.LSN
-	// LastCopyLSN is the position of the last copy, or 0.
-	LastCopyLSN pg.LSN
 	// Replayed has the entries that are applied alone and one row at a time.
 	Replayed LSNRange
 	// IsCoalescing implements coalesce_resolved_prepares: a deferred transaction commits as an ordinary one.

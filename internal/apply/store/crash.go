@@ -17,8 +17,9 @@ const (
 	isRestoredSQL    = "EXISTS (SELECT FROM pgfanout.unlogged_markers WHERE subscription_id = $1 AND event LIKE 'xid %' AND event <> 'xid ' || xmin)"
 	losesPreparesSQL = "current_setting('server_version_num')::int >= 170000"
 
-	// isPromotedSQL is false after a crash recovery, which does not set the time of the last replayed commit.
-	isPromotedSQL = "(pg_last_wal_receive_lsn() IS NOT NULL OR pg_last_xact_replay_timestamp() IS NOT NULL)"
+	// isPromotedSQL is false after a crash recovery, which does not set the time of the last replayed commit, and resets the statistics.
+	isPromotedSQL = `(pg_last_wal_receive_lsn() IS NOT NULL OR pg_last_xact_replay_timestamp() IS NOT NULL
+		OR pg_last_wal_replay_lsn() IS NOT NULL AND EXISTS (SELECT FROM pg_stat_archiver WHERE stats_reset < pg_postmaster_start_time()))`
 
 	// hasRecoveredOnceSQL proves that the server has accepted no write or hint between the applier's last session and its
 	// last recovery. That has replayed more block references, of at least 8 bytes each, than fit between the recorded
@@ -27,11 +28,15 @@ const (
 	hasRecoveredOnceSQL = "NOT " + isPromotedSQL + ` AND EXISTS (SELECT FROM pgfanout.checkpoints, pg_stat_recovery_prefetch
 		WHERE subscription_id = $1 AND pg_last_wal_replay_lsn() - wal_lsn BETWEEN 0 AND 100 + 8 * (prefetch + hit + skip_init + skip_new + skip_fpw + skip_rep))`
 
-	// crashedXIDsSQL selects the row of pgfanout.unproven_xids for the crashes since the last RecordCrash. The recorded
-	// checkpoint is no proof for a server that may have recovered from a backup, and has since had a start without a recovery.
-	crashedXIDsSQL = `SELECT coalesce((SELECT next_xid FROM pgfanout.checkpoints WHERE subscription_id = $1 AND pg_last_wal_replay_lsn() IS NOT NULL), 0),
+	// isRecordedHistorySQL is a condition on pgfanout.checkpoints. A recovery from a backup can lose a transaction that precedes the
+	// recorded checkpoint. So that is no proof after a start without a recovery, or after any start that follows a promotion.
+	isRecordedHistorySQL = "pg_last_wal_replay_lsn() IS NOT NULL AND " + sqlconn.TimelineExpression + " - timeline BETWEEN 0 AND " + isPromotedSQL + "::int4"
+
+	// crashedXIDsSQL selects the row of pgfanout.unproven_xids for the crashes since the last RecordCrash. $2 is the
+	// result of hasNoIntermediateStart.
+	crashedXIDsSQL = `SELECT coalesce((SELECT next_xid FROM pgfanout.checkpoints WHERE subscription_id = $1 AND ` + isRecordedHistorySQL + `), 0),
 			` + sqlconn.NextXIDSQL + `,
-			ARRAY(SELECT transaction::text::int8 FROM pg_prepared_xacts WHERE ` + hasRecoveredOnceSQL + `)
+			ARRAY(SELECT transaction::text::int8 FROM pg_prepared_xacts WHERE $2 OR ` + hasRecoveredOnceSQL + `)
 		WHERE ` + hasCrashedSQL + ` AND ` + losesPreparesSQL
 
 	// minRecordedWALSize exceeds the WAL that RecordCheckpoint itself writes, so that an idle server stays idle.
@@ -50,7 +55,10 @@ func (s *Store) ReadCrashState(ctx context.Context) (state order.CrashState, err
 // RecordCrash resets the result of ReadCrashState, and retains that of ListUnproven. No transaction may have been
 // prepared since the crash.
 func (s *Store) RecordCrash(ctx context.Context) error {
-	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.unproven_xids SELECT $1, * FROM ("+crashedXIDsSQL+") crashed ON CONFLICT DO NOTHING", s.ID)
+	isIntact, err := s.hasNoIntermediateStart(ctx)
+	if err == nil {
+		_, err = s.Conn.Exec(ctx, "INSERT INTO pgfanout.unproven_xids SELECT $1, * FROM ("+crashedXIDsSQL+") crashed ON CONFLICT DO NOTHING", s.ID, isIntact)
+	}
 	if err != nil {
 		return err
 	}
@@ -80,22 +88,27 @@ func (id ID) RecordCheckpoint(ctx context.Context, conn *pgx.Conn, isApplying bo
 	batch := &pgx.Batch{}
 	batch.Queue("SELECT set_config('synchronous_commit', 'off', true)") // an earlier row is only weaker evidence
 	batch.Queue(`INSERT INTO pgfanout.checkpoints
-		SELECT $1, checkpoint_xid, pg_current_wal_insert_lsn()
+		SELECT $1, checkpoint_xid, pg_current_wal_insert_lsn(), `+sqlconn.TimelineExpression+`
 		FROM pg_control_checkpoint() latest, CAST((split_part(latest.next_xid, ':', 1)::int8 << 32) + split_part(latest.next_xid, ':', 2)::int8 AS int8) checkpoint_xid
 		WHERE NOT `+hasCrashedSQL+` AND NOT EXISTS (SELECT FROM pgfanout.checkpoints
-			WHERE subscription_id = $1 AND next_xid = checkpoint_xid AND pg_current_wal_insert_lsn() - wal_lsn BETWEEN 0 AND $2::int4)
-		ON CONFLICT (subscription_id) DO UPDATE SET next_xid = excluded.next_xid, wal_lsn = excluded.wal_lsn`, id, minRecordedWALSize)
+			WHERE subscription_id = $1 AND next_xid = checkpoint_xid AND timeline = `+sqlconn.TimelineExpression+`
+				AND pg_current_wal_insert_lsn() - wal_lsn BETWEEN 0 AND $2::int4)
+		ON CONFLICT (subscription_id) DO UPDATE SET next_xid = excluded.next_xid, wal_lsn = excluded.wal_lsn, timeline = excluded.timeline`, id, minRecordedWALSize)
 	return conn.SendBatch(ctx, batch).Close()
 }
 
 // ListUnproven returns the own and adopted transactions that are prepared, and that a crash may have lost before.
 // A range that ends in the future is from the dump of another server.
 func (s *Store) ListUnproven(ctx context.Context) (lsns []pg.LSN, err error) {
+	isIntact, err := s.hasNoIntermediateStart(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var xids []pg.XID
 	err = s.Conn.QueryRow(ctx, `WITH ranges AS MATERIALIZED (
 			SELECT first_xid, end_xid, intact_xids FROM pgfanout.unproven_xids WHERE subscription_id = $1 UNION ALL `+crashedXIDsSQL+`)
 		SELECT ARRAY(SELECT DISTINCT xid FROM pg_prepared_xacts, CAST(transaction::text AS int8) xid, CAST(`+sqlconn.NextXIDSQL+` AS int8) next_xid, ranges
-			WHERE end_xid <= next_xid AND `+sqlconn.FullXIDSQL+` BETWEEN first_xid AND end_xid - 1 AND xid <> ALL (intact_xids))`, s.ID).Scan(&xids)
+			WHERE end_xid <= next_xid AND `+sqlconn.FullXIDSQL+` BETWEEN first_xid AND end_xid - 1 AND xid <> ALL (intact_xids))`, s.ID, isIntact).Scan(&xids)
 	if err != nil || len(xids) == 0 {
 		return nil, err
 	}

@@ -58,6 +58,7 @@ type Store struct {
 	formatVersion  int
 	sessionLockKey int64  // set by StartSession
 	positionsFile  string // see positionsFileSQL; set by StartSession
+	hasWALProof    bool   // hasNoIntermediateStart has returned true
 }
 
 // IsInstalled reports whether the database has the tables of any subscription's store.

@@ -104,7 +104,7 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 	}
 	// If the copy failed, a stream with earlier targets would adopt a transaction that has the later ones' rows.
 	if !slices.ContainsFunc(w.PendingCopies, func(pending entry.PendingCopy) bool { return pending.Mode == entry.CopyModeWiden && pending.LSN != 0 }) {
-		if err = w.attachEarlyPrepares(ctx, selected, prepares); err != nil {
+		if err = w.attachEarlyPrepares(ctx, selected, prepares, end.LSN); err != nil {
 			return err
 		}
 	}
@@ -262,10 +262,12 @@ func (w *switchWriter) findLastRedefinition(ctx context.Context, selected *selec
 }
 
 // attachEarlyPrepares sets the Messages of the prepared transactions that only insert into copied tables.
-func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *selection, prepares []entry.UnresolvedPrepare) error {
+func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *selection, prepares []entry.UnresolvedPrepare, endLSN pg.LSN) error {
 	isCopied := map[schema.TableID]bool{}
+	history := w.newDeliveryHistory(ctx, endLSN)
 	for _, target := range selected.targets {
 		isCopied[target.Table.ID] = true
+		history.positions[target.Table.OID] = protocol.TablePosition{OID: target.Table.OID, CopyLSN: endLSN}
 	}
 	byLSN := map[pg.LSN]*entry.UnresolvedPrepare{}
 	for index := range prepares {
@@ -296,6 +298,7 @@ func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *select
 		return nil
 	}
 	filter := publication.NewFilter(w.Publications, selected.state, nil)
+	filter.SetDeliveryHistory(history)
 	return readPrepares(ctx, w.getLogSource(), slices.Sorted(maps.Keys(byLSN)),
 		newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, collectMessage) }))
 }

@@ -7,25 +7,57 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
 )
 
-// newDeliveredStateReader returns publication.Filter.ReadDeliveredState for ascending LSNs. Nearby Prepare entries
-// share one read of the log unless the slice may have changed between them.
-func (o *Options) newDeliveredStateReader(ctx context.Context) func(pg.LSN) (*schema.State, error) {
-	var state *schema.State
-	var stableEndLSN pg.LSN // up to which state has the publications that are in force
-	return func(prepareLSN pg.LSN) (*schema.State, error) {
-		lsn := min(max(prepareLSN, o.LastCopyLSN), o.Position)
-		if lsn <= stableEndLSN {
-			return state, nil
-		}
-		state, stableEndLSN = nil, min(lsn+changelog.MaxScanDistance, o.Position)
-		err := o.visitStates(ctx, lsn, stableEndLSN, func(visited *schema.State) {
-			if state != nil {
-				stableEndLSN = lsn
-			}
-			state = cmp.Or(state, visited)
-		})
-		return state, err
+// deliveryHistory implements publication.DeliveryHistory for ascending prepare LSNs.
+type deliveryHistory struct {
+	ctx            context.Context
+	options        *Options
+	endLSN         pg.LSN // of the filter's state
+	positions      map[pg.OID]protocol.TablePosition
+	positionStates map[pg.LSN]*schema.State
+
+	// Nearby Prepare entries share one read of the log unless the slice may have changed between them.
+	preparedState *schema.State
+	stableEndLSN  pg.LSN // up to which preparedState has the publications that are in force
+}
+
+func (o *Options) newDeliveryHistory(ctx context.Context, endLSN pg.LSN) *deliveryHistory {
+	h := &deliveryHistory{ctx: ctx, options: o, endLSN: endLSN, positions: map[pg.OID]protocol.TablePosition{}, positionStates: map[pg.LSN]*schema.State{}}
+	for _, position := range o.TablePositions {
+		h.positions[position.OID] = position
 	}
+	return h
+}
+
+func (h *deliveryHistory) ReadDeliveredState(prepareLSN pg.LSN, target pg.OID) (*schema.State, error) {
+	if copyLSN := h.positions[target].CopyLSN; copyLSN > prepareLSN {
+		return h.readState(copyLSN)
+	}
+	if prepareLSN <= h.stableEndLSN {
+		return h.preparedState, nil
+	}
+	h.preparedState, h.stableEndLSN = nil, min(prepareLSN+changelog.MaxScanDistance, h.endLSN)
+	err := h.options.visitStates(h.ctx, prepareLSN, h.stableEndLSN, func(visited *schema.State) {
+		if h.preparedState != nil {
+			h.stableEndLSN = prepareLSN
+		}
+		h.preparedState = cmp.Or(h.preparedState, visited)
+	})
+	return h.preparedState, err
+}
+
+func (h *deliveryHistory) ReadDepartureState(prepareLSN pg.LSN, target pg.OID) (*schema.State, error) {
+	if departureLSN := h.positions[target].DepartureLSN; departureLSN > prepareLSN {
+		return h.readState(departureLSN)
+	}
+	return nil, nil
+}
+
+func (h *deliveryHistory) readState(lsn pg.LSN) (_ *schema.State, err error) {
+	if lsn = min(lsn, h.endLSN); h.positionStates[lsn] == nil {
+		h.positionStates[lsn], err = h.options.readState(h.ctx, lsn)
+	}
+	return h.positionStates[lsn], err
 }

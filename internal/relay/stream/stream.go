@@ -70,7 +70,7 @@ type Options struct {
 	Position         pg.LSN
 	PreparesToResend []pg.LSN // ascending, below Position
 	PreparedLSNs     []pg.LSN // of the Prepare entries below Position whose verdicts are sent
-	LastCopyLSN      pg.LSN   // see protocol.StreamRequest
+	TablePositions   []protocol.TablePosition
 	PendingCopies    []entry.PendingCopy
 	Staged           []protocol.StagedTables
 	SkippedLSNs      []pg.LSN
@@ -129,11 +129,12 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	}
 	o.connectFilter(ctx, filter, send)
 	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return o.readState(ctx, lsn) }
-	filter.ReadDeliveredState = o.newDeliveredStateReader(ctx)
+	filter.SetDeliveryHistory(o.newDeliveryHistory(ctx, o.Position))
 	if err := readPrepares(ctx, log, o.PreparesToResend, output); err != nil {
 		return err
 	}
-	filter.ReadEarlierState, filter.ReadDeliveredState = nil, nil
+	filter.ReadEarlierState = nil
+	filter.SetDeliveryHistory(nil)
 	filter.VisitStates = o.newStateVisitor(ctx)
 	if limit != noLimit {
 		return source.readUntil(ctx, limit, output)

@@ -19,8 +19,9 @@ BEGIN
     -- The record's own subtransaction follows those in which the applier has written rows.
     retired_xid := retired_xid + (SELECT (xmin::text::bigint - retired_xid) & 4294967295 FROM pgfanout.owned_objects
         WHERE subscription_id = own_id AND table_oid = checked ORDER BY id + 0 DESC LIMIT 1);
-    RETURN pgfanout.has_matching_rows(checked, format('SELECT FROM %s WHERE NOT %L OR (xmin::text::bigint - %L) & 4294967295 BETWEEN 1 AND %L OR xmin = ANY (%L)',
-        checked, is_time_known, retired_xid, abs(pg_snapshot_xmax(pg_current_snapshot())::text::bigint - retired_xid), running_xids));
+    RETURN pgfanout.has_matching_rows(checked, format('SELECT FROM %s WHERE NOT %L OR (xmin::text::bigint - %L) & 4294967295 BETWEEN 1 AND %L AND xmin <> ALL (%L) OR xmin = ANY (%L)',
+        checked, is_time_known, retired_xid, abs(pg_snapshot_xmax(pg_current_snapshot())::text::bigint - retired_xid),
+        ARRAY(SELECT xmin FROM pgfanout.resent_transactions r WHERE subscription_id = own_id AND r.xid::text::bigint > retired_xid AND xmin = r.xid::xid), running_xids));
 END $$;
 
 -- Deletes the records of dropped objects. A dump has their OIDs as numbers, which identify other objects after a restore.

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/protocol"
+)
+
+// ListTablePositions returns the records that concern a Prepare entry at or above minLSN. It omits the departure of a table
+// that the subscriber has dropped, or that another subscription writes.
+func (s *Store) ListTablePositions(ctx context.Context, minLSN pg.LSN) ([]protocol.TablePosition, error) {
+	rows, _ := s.Conn.Query(ctx, `SELECT publisher_oid, copy_lsn, CASE WHEN departure_lsn > $2 AND publisher_oid = ANY (ARRAY(
+			SELECT latest.publisher_oid FROM pgfanout.replicated_tables r, pgfanout.get_ownership($1, r.table_oid) latest
+			WHERE r.subscription_id = $1 AND CASE WHEN latest.state = 'retired'
+				THEN EXISTS (SELECT FROM pg_class WHERE oid = r.table_oid) AND pgfanout.find_other_writer($1, r.table_oid) IS NULL END))
+			THEN departure_lsn ELSE 0 END
+		FROM pgfanout.table_positions WHERE subscription_id = $1 AND greatest(copy_lsn, departure_lsn) > $2`, s.ID, int64(minLSN)) // CollectRows returns the error
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (position protocol.TablePosition, err error) {
+		var copyLSN, departureLSN int64
+		err = row.Scan(&position.OID, &copyLSN, &departureLSN)
+		position.CopyLSN, position.DepartureLSN = pg.LSN(copyLSN), pg.LSN(departureLSN)
+		return position, err
+	})
+}
+
+// RecordDeparture stores protocol.TablePosition.DepartureLSN.
+func (s *Store) RecordDeparture(ctx context.Context, publisherOID pg.OID, lsn pg.LSN) error {
+	_, err := s.Conn.Exec(ctx, `INSERT INTO pgfanout.table_positions VALUES ($1, $2, 0, $3)
+		ON CONFLICT (subscription_id, publisher_oid) DO UPDATE SET departure_lsn = $3`, s.ID, publisherOID, int64(lsn))
+	return err
+}
+
+// QueueTableCopy queues the statement that stores protocol.TablePosition.CopyLSN.
+func (id ID) QueueTableCopy(conn *pipeline.Conn, publisherOID pg.OID, lsn pg.LSN) {
+	conn.Queue(`INSERT INTO pgfanout.table_positions VALUES ($1::int8, $2::int8::oid, $3::int8, 0)
+		ON CONFLICT (subscription_id, publisher_oid) DO UPDATE SET copy_lsn = $3, departure_lsn = 0`, int64(id), int64(publisherOID), int64(lsn))
+}
+
+// QueueTablePositionReset queues the deletion of the records of an earlier slot.
+func (id ID) QueueTablePositionReset(conn *pipeline.Conn) {
+	conn.Queue("DELETE FROM pgfanout.table_positions WHERE subscription_id = $1::int8", int64(id))
+}
+
+// QueueResentTransaction queues the statement that exempts the current transaction's rows from pgfanout.has_later_rows.
+func (id ID) QueueResentTransaction(conn *pipeline.Conn, prepareLSN pg.LSN) {
+	conn.Queue("INSERT INTO pgfanout.resent_transactions VALUES ($1::int8, $2::int8)", int64(id), int64(prepareLSN))
+}
