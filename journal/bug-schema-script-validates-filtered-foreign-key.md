@@ -1,13 +1,15 @@
-# `schema_script_validates_filtered_foreign_key` (open)
+# The schema script validated a foreign key to a filtered table
 
-**Found by:** An independent test of operating procedures, by a model.
+**Found by** an independent test of the operator's procedures, by a model.
 
-**Trigger:** a partitioned table references a table with a row filter, on PostgreSQL 17. CONTROL=1 uses PostgreSQL 18.
+**Symptom.** Before PostgreSQL 18, the script of `verify --schema` failed with a foreign key violation, and `promote` needed `--ignore-schema`.
 
-**Symptom:** it fails with a foreign key violation, so ON_ERROR_STOP omits the later statements, and promote needs --ignore-schema.
+**Cause.** Those versions refuse `NOT VALID` for a partitioned table's foreign key, so the script omitted it.
 
-**Cause:** compareConstraints (cli/schemadiff/table.go) omits NOT VALID for a partitioned table before 18, whose leaves would accept it.
+**Fix.** The leaves get the key as `NOT VALID` in place of their root, and the root has no difference once all have it.
 
-**Fix:** None yet.
+**Rejected.** Omitting the key, which would accept invalid writes after a promotion. The first test of a published root passed without the fix, because the applier creates such a table unpartitioned.
 
-**Test:** `testbed/bugs/procedures/schema_script_validates_filtered_foreign_key.sh`, which is expected to fail.
+**Test.** `procedures/schema_script_validates_filtered_foreign_key.sh`, with the variant `root`.
+
+**Cost.** A later partition does not inherit the key; `verify --schema` then reports it. The comparison reads the constraints of the subscriber's partitions.

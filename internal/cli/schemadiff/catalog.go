@@ -48,10 +48,12 @@ type table struct {
 	isEmptyParent bool // a published partitioned table without partitions
 	partitionKey  string
 	partitions    []*table // those that are compared
-	columns       []*column
-	constraints   []*constraint
-	indexes       []*index
-	requirements  []*requirement
+	// otherPartitions are not compared, and have no parts but constraints. Only readOtherPartitions sets it.
+	otherPartitions []*table
+	columns         []*column
+	constraints     []*constraint
+	indexes         []*index
+	requirements    []*requirement
 }
 
 type column struct {
@@ -263,6 +265,31 @@ func (c *catalog) readParts(ctx context.Context, conn *pgx.Conn, names []string)
 	}
 	for _, found := range queryRows[grant](ctx, reader, grantsSQL, allOIDs) {
 		c.grants = append(c.grants, *found)
+	}
+	return reader.err
+}
+
+// readOtherPartitions sets otherPartitions at all levels below the subscriber's compared tables whose partitions
+// may have to take a foreign key in their place.
+func (c *comparison) readOtherPartitions(ctx context.Context, subscriber *pgx.Conn) error {
+	tables := c.subscriber.tables
+	byOID := map[pg.OID]*table{}
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
+		partition, ancestor := tables[name], tables[name]
+		for ancestor != nil && !c.isCompared(ancestor.Name) && ancestor.Bound != "" {
+			ancestor = tables[ancestor.Parents[0]]
+		}
+		if ancestor != nil && ancestor != partition && c.isCompared(ancestor.Name) && c.subscriber.validatesForeignKeys(ancestor) {
+			parent := tables[partition.Parents[0]]
+			parent.otherPartitions = append(parent.otherPartitions, partition)
+			byOID[partition.OID] = partition
+		}
+	}
+	reader := &catalogReader{conn: subscriber}
+	for oids := range slices.Chunk(slices.Collect(maps.Keys(byOID)), maxQueriedTableCount) {
+		for _, part := range queryRows[constraint](ctx, reader, constraintsSQL, oids) {
+			byOID[part.TableOID].constraints = append(byOID[part.TableOID].constraints, part)
+		}
 	}
 	return reader.err
 }

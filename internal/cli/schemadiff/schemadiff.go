@@ -126,7 +126,7 @@ func (c *comparison) readCatalogs(ctx context.Context, publisher, subscriber *pg
 	}
 	c.selectTables(byOID)
 	names := slices.Collect(maps.Keys(c.isComplete))
-	if err := c.subscriber.readParts(ctx, subscriber, names); err != nil {
+	if err := cmp.Or(c.subscriber.readParts(ctx, subscriber, names), c.readOtherPartitions(ctx, subscriber)); err != nil {
 		return fmt.Errorf(subscriberFormat, err)
 	}
 	if err := cmp.Or(c.publisher.readParts(ctx, publisher, names), c.readLastValues(ctx, publisher)); err != nil {
@@ -215,6 +215,7 @@ func (c *comparison) compareTables() {
 		c.compareConstraints(expected, c.subscriber.tables[expected.Name], true)
 		c.compareRowSecurity(expected, c.subscriber.tables[expected.Name])
 	}
+	c.requireNamedSequences()
 	c.compareGrants()
 }
 

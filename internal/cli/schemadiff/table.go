@@ -233,33 +233,51 @@ func (c *comparison) compareConstraints(expectedTable, actualTable *table, isFor
 	for _, expected := range expectedTable.constraints {
 		isInSlice := expectedTable.hasColumns(expected.Columns) &&
 			(expected.Referenced == "" || c.isCompared(expected.Referenced) && c.publisher.tables[expected.Referenced].hasColumns(expected.ReferencedColumns))
-		if (expected.Referenced != "") != isForeignKey || !isInSlice || slices.ContainsFunc(actualTable.constraints, expected.isEqual) ||
-			slices.ContainsFunc(actualTable.columns, expected.isImpliedByColumn) {
-			continue
+		if (expected.Referenced != "") == isForeignKey && isInSlice {
+			c.compareConstraint(expectedTable, actualTable, expected)
 		}
-		action := " ADD CONSTRAINT " + expected.Name
-		if position := slices.IndexFunc(actualTable.constraints, func(actual *constraint) bool { return actual.Name == expected.Name }); position >= 0 {
-			switch {
-			case slices.ContainsFunc(expectedTable.constraints, actualTable.constraints[position].isEqual):
-				action = " ADD"
-			case c.inheritsConstraint(actualTable, expected.Name):
-				continue
-			default:
-				action = " DROP CONSTRAINT " + expected.Name + "," + action
-			}
-		}
-		statement := "ALTER TABLE " + actualTable.Name + action + " " + expected.Definition
-		// Before version 18, a foreign key of a partitioned table is always validated.
-		canSkipValidation := !isForeignKey || !actualTable.IsPartitioned || c.subscriber.version >= 18
-		// The publisher has validated the rows. Here that would run a function with the script's role and search_path.
-		hasFunction := len(expectedTable.listFunctions(expected.Name)) > 0
-		if (!expected.IsValid || hasFunction || isForeignKey && !c.isComplete[expected.Referenced]) && canSkipValidation {
-			statement += " NOT VALID"
-		}
-		c.addRequirements(expectedTable, expected.Name)
-		c.addDifference(true, fmt.Sprintf("table %s lacks the constraint %s", actualTable.Name, expected.Name), statement)
 	}
 }
+
+// compareConstraint adds a constraint of expectedTable to actualTable, which has the same name or is a partition of that table.
+func (c *comparison) compareConstraint(expectedTable, actualTable *table, expected *constraint) {
+	if slices.ContainsFunc(actualTable.constraints, expected.isEqual) || slices.ContainsFunc(actualTable.columns, expected.isImpliedByColumn) {
+		return
+	}
+	isForeignKey := expected.Referenced != ""
+	// The publisher has validated the rows. Here that would run a function with the script's role and search_path.
+	hasFunction := len(expectedTable.listFunctions(expected.Name)) > 0
+	skipsValidation := !expected.IsValid || hasFunction || isForeignKey && !c.isComplete[expected.Referenced]
+	if skipsValidation && isForeignKey && c.subscriber.validatesForeignKeys(actualTable) {
+		for _, partition := range actualTable.otherPartitions { // a compared one has the constraint on the publisher too
+			c.compareConstraint(expectedTable, partition, expected)
+		}
+		if len(expectedTable.partitions)+len(actualTable.otherPartitions) > 0 {
+			return
+		}
+		skipsValidation = false // it has no rows
+	}
+	action := " ADD CONSTRAINT " + expected.Name
+	if position := slices.IndexFunc(actualTable.constraints, func(actual *constraint) bool { return actual.Name == expected.Name }); position >= 0 {
+		switch {
+		case slices.ContainsFunc(expectedTable.constraints, actualTable.constraints[position].isEqual), actualTable.Name != expectedTable.Name:
+			action = " ADD"
+		case c.inheritsConstraint(actualTable, expected.Name):
+			return
+		default:
+			action = " DROP CONSTRAINT " + expected.Name + "," + action
+		}
+	}
+	statement := "ALTER TABLE " + actualTable.Name + action + " " + expected.Definition
+	if skipsValidation {
+		statement += " NOT VALID"
+	}
+	c.addRequirements(expectedTable, expected.Name)
+	c.addDifference(true, fmt.Sprintf("table %s lacks the constraint %s", actualTable.Name, expected.Name), statement)
+}
+
+// validatesForeignKeys reports whether the server refuses NOT VALID for a foreign key of the table.
+func (c *catalog) validatesForeignKeys(t *table) bool { return t.IsPartitioned && c.version < 18 }
 
 func (k *constraint) isEqual(other *constraint) bool {
 	return isSameExpression(k.Definition, other.Definition)

@@ -1,0 +1,72 @@
+package schemadiff
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const identifierPattern = `(?:"[^"]*")+|[^\s."']+`
+
+// nextvalPattern captures the schema, which may be absent, and the name of the sequence in a call of nextval with a constant.
+var nextvalPattern = regexp.MustCompile(`(?i)\bnextval\s*\([\s(]*'(?:(` + identifierPattern + `)\.)?(` + identifierPattern + `)'`)
+
+// requireNamedSequences creates the missing sequences that a default, or the body of one of its functions, names in a
+// string. The server resolves such a name at each call, and records no dependency.
+func (c *comparison) requireNamedSequences() {
+	byRelationName := map[string][]*sequence{}
+	for _, name := range slices.Sorted(maps.Keys(c.publisher.sequences)) {
+		candidate := c.publisher.sequences[name]
+		relationName := parseIdentifier(strings.TrimPrefix(name, candidate.Namespace+"."))
+		byRelationName[relationName] = append(byRelationName[relationName], candidate)
+	}
+	requireSequences := func(source string, likelyNamespaces ...string) {
+		for _, match := range nextvalPattern.FindAllStringSubmatch(source, -1) {
+			for _, expected := range selectSequences(byRelationName[parseIdentifier(match[2])], match[1], likelyNamespaces) {
+				if !expected.IsIdentity && !c.subscriber.takenNames[expected.Name] {
+					c.requireSequence(expected)
+				}
+			}
+		}
+	}
+	for _, expected := range c.tables {
+		for _, user := range expected.columns {
+			if len(user.sequences) == 0 {
+				requireSequences(user.Expression, expected.Namespace, "public")
+			}
+			for _, function := range expected.listFunctions(user.Name) {
+				requireSequences(function.SQL, function.Namespace, expected.Namespace, "public")
+			}
+		}
+	}
+}
+
+// selectSequences returns the candidates that a name can denote. Without a namespace, that depends on the writer's
+// search_path, so they are those in likelyNamespaces, or all if there are none.
+func selectSequences(candidates []*sequence, namespace string, likelyNamespaces []string) []*sequence {
+	selected := slices.DeleteFunc(slices.Clone(candidates), func(candidate *sequence) bool {
+		if namespace != "" {
+			return parseIdentifier(candidate.Namespace) != parseIdentifier(namespace)
+		}
+		return !slices.Contains(likelyNamespaces, candidate.Namespace)
+	})
+	if len(selected) == 0 && namespace == "" {
+		return candidates
+	}
+	return selected
+}
+
+// parseIdentifier folds only ASCII letters, as the server does in a multibyte encoding.
+func parseIdentifier(sql string) string {
+	if strings.HasPrefix(sql, `"`) {
+		return strings.ReplaceAll(sql[1:len(sql)-1], `""`, `"`)
+	}
+	name := []byte(sql)
+	for index, character := range name {
+		if 'A' <= character && character <= 'Z' {
+			name[index] += 'a' - 'A'
+		}
+	}
+	return string(name)
+}
