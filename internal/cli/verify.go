@@ -56,6 +56,9 @@ that the subscriber lacks. The exit code is 7 if there is any.`,
 			if total.DifferenceCount > 0 {
 				return &exitError{code: exitFindings, cause: fmt.Errorf("rows that differ: %d; `pgfanout repair NAME` corrects them", total.DifferenceCount)}
 			}
+			if total.MisattachedCount > 0 {
+				return &exitError{code: exitFindings, cause: fmt.Errorf("partitions that are below a parent on only one server: %d", total.MisattachedCount)}
+			}
 			if total.OmittedCount > 0 {
 				return &exitError{code: exitFindings, cause: fmt.Errorf("rows in unlogged or foreign partitions, whose changes are not in WAL: %d", total.OmittedCount)}
 			}
@@ -89,10 +92,12 @@ func verifySubscription(ctx context.Context, output console, options verifyOptio
 	}
 	options.Relays = collector.Relays
 	options.PinPublisher = collector.PinPublisher
+	options.ComparesParents = len(options.Tables) == 0
 	options.LockTimeout = options.timeout
 	options.WaitForLSN = func(ctx context.Context, lsn pg.LSN) error { return waitForLSN(ctx, collector, lsn, options.timeout) }
 	report := func(result *verify.Result) error {
 		total.DifferenceCount += result.DifferenceCount
+		total.MisattachedCount += result.MisattachedCount
 		total.OmittedCount += result.OmittedCount
 		total.UndecidedCount += result.UndecidedCount
 		if options.isJSON {

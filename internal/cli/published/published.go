@@ -119,3 +119,12 @@ func ReadCurrentLSN(ctx context.Context, conn *pgx.Conn) (pg.LSN, error) {
 	}
 	return pg.ParseLSN(text)
 }
+
+// DescribeParents is publication.DescribeParents for a result of ResolveTargets.
+func (p *Publisher) DescribeParents(subscription *config.Subscription, targets []publication.Table) ([]schema.TableChange, error) {
+	names, err := publication.EncodeNames(p.State, subscription.Publications)
+	if err != nil {
+		return nil, err
+	}
+	return publication.DescribeParents(publication.ViewState(p.State, names, subscription.KeepsPartitions()), names, targets), nil
+}

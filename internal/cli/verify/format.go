@@ -12,6 +12,8 @@ func (r *Result) Format() string {
 	switch {
 	case r.IsSkipped:
 		text.WriteString("skipped")
+	case r.MisattachedCount > 0:
+		fmt.Fprintf(&text, "%d partitions differ", r.MisattachedCount)
 	case r.DifferenceCount == 0 && r.OmittedCount > 0:
 		fmt.Fprintf(&text, "incomplete, %d rows", r.RowCount)
 	case r.DifferenceCount == 0:

@@ -79,6 +79,8 @@ type Result struct {
 	UndecidedCount int64 `json:"undecided_count"`
 	// OmittedCount counts the rows of the slice that are in unlogged or foreign partitions, and so never arrive.
 	OmittedCount int64 `json:"omitted_count"`
+	// MisattachedCount counts the partitions that are below the table, a parent, on only one server.
+	MisattachedCount int64 `json:"misattached_count,omitzero"`
 	// KeptCount counts the rows that only the subscriber has by design, such as those of removed partitions.
 	KeptCount int64  `json:"kept_count"`
 	IsSkipped bool   `json:"skipped"`
@@ -98,6 +100,8 @@ type Options struct {
 	MaxDifferences int
 	// ReportsKeptRows ignores what the subscriber has recorded about rows that it keeps, and its other writers.
 	ReportsKeptRows bool
+	// ComparesParents adds a Result for each parent with misattached partitions. It requires the subscription's store.
+	ComparesParents bool
 	// LockTimeout limits each wait for a lock on either server; 0 means no limit.
 	LockTimeout time.Duration
 	// WaitForLSN returns when the subscriber has applied the LSN.
@@ -236,7 +240,10 @@ func compareRemainingTables(ctx context.Context, options Options, reported map[s
 			return err
 		}
 	}
-	return nil
+	if !s.ComparesParents {
+		return nil
+	}
+	return s.reportParents(ctx, report)
 }
 
 // isOutdated reports whether the publisher is known to have altered target since the session began.
