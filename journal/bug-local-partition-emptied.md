@@ -32,5 +32,5 @@ which makes all rows look so.
 moves replicated rows into a new partition itself confirms that once, at the next removal, with the printed SQL.
 
 **Limit.** Rows that are inserted locally into an accepted leaf are deleted like those of any replicated table. If a leaf was loaded after its
-attachment and before the upgrade, the subscriber's state equals that of a leaf which the stream has filled, so no rule can protect it without stopping both.
-That case is open: `upgrade_lets_truncate_empty_loaded_partition`, from an independent test of copies, by a model.
+attachment and before the upgrade, the subscriber's state equals that of a leaf which the stream has filled.
+A [later fix](bug-partition-loaded-before-upgrade.md) uses the publisher's bounds for that case.

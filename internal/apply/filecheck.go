@@ -27,6 +27,8 @@ type fileChecker struct {
 	relay         *relayClient
 	nextCheckTime time.Time
 	changes       target.ChangeTracker
+	// mayClassifyPartitions is set once a session has run excludeLocalPartitions.
+	mayClassifyPartitions bool
 }
 
 // checkTables calls progress.startCheck, unless the last check is too recent.
@@ -36,6 +38,11 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 		return nil
 	}
 	c.progress.startCheck()
+	if c.mayClassifyPartitions {
+		if err := id.ClassifyUnrecordedPartitions(ctx, conn); err != nil {
+			return err
+		}
+	}
 	deletedOIDs, filledOIDs, updatedOIDs := c.changes.ListRecentTables()
 	tables, err := id.CheckChangedTableFiles(ctx, conn, deletedOIDs, filledOIDs, updatedOIDs)
 	if err != nil {

@@ -85,6 +85,7 @@ func (a *applier) runSession(ctx context.Context) error {
 func (s *session) recoverAndApply(conn *pgx.Conn) error {
 	var recovered *recoveredState
 	var limits sessionLimits
+	s.files.mayClassifyPartitions = false
 	err := s.control.runWithTimeout(func(ctx context.Context) (err error) {
 		recovered, err = s.openStore(ctx, conn)
 		if err == nil {
@@ -96,6 +97,9 @@ func (s *session) recoverAndApply(conn *pgx.Conn) error {
 		return err
 	}
 	stream, err := s.openStream(recovered.state, recovered.tablePositions)
+	if err == nil {
+		err = s.control.runWithTimeout(func(ctx context.Context) error { return s.classifyPartitions(ctx, recovered.state) })
+	}
 	if err == nil {
 		err = s.startParts(&stream.Info, recovered, limits)
 	}

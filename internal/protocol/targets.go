@@ -4,10 +4,14 @@ import (
 	"context"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 )
 
 // PathTargets is the path of the POST request with a TargetsRequest.
 const PathTargets = "/" + Version + "/targets"
+
+// PathRoots is the path of the POST request with a TargetsRequest for the definitions of the partitioned tables among those.
+const PathRoots = "/" + Version + "/roots"
 
 // TargetsRequest asks which tables of a slice receive rows after the entries that end at or before LSN.
 type TargetsRequest struct {
@@ -18,4 +22,9 @@ type TargetsRequest struct {
 // ListTargets returns the names of the tables that request selects.
 func (c *Client) ListTargets(ctx context.Context, request TargetsRequest) ([]TableName, error) {
 	return postRequest[[]TableName](ctx, c, PathTargets, request)
+}
+
+// DescribeRoots returns a SchemaChange message that would create the partitioned tables that request selects.
+func (c *Client) DescribeRoots(ctx context.Context, request TargetsRequest) (entry.Message, error) {
+	return postRequest[entry.Message](ctx, c, PathRoots, request)
 }

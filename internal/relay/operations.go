@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/relay/hosts"
@@ -78,6 +79,10 @@ func (o operation) checkAdmission(ctx context.Context, request protocol.Position
 
 func (o operation) listTargets(ctx context.Context, request protocol.TargetsRequest) ([]protocol.TableName, error) {
 	return stream.ListTargets(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN)
+}
+
+func (o operation) describeRoots(ctx context.Context, request protocol.TargetsRequest) (entry.Message, error) {
+	return stream.DescribeRoots(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN)
 }
 
 func (o operation) readOrigins(ctx context.Context, _ protocol.SlotRequest) ([]protocol.TableOrigins, error) {

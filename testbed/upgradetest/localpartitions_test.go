@@ -57,3 +57,24 @@ func TestUpgradeAcceptsPreparedPartition(t *testing.T) {
 	c.Publisher.MustExec(t, "TRUNCATE event")
 	c.RequireConverged(t)
 }
+
+// The XIDs of both partitions are those of a leaf that the stream has filled. Only the publisher's bounds distinguish them.
+func TestUpgradeProtectsLoadedPartition(t *testing.T) {
+	t.Parallel()
+	c := startPartitionedCluster(t, "eb54f0b")
+	c.subscriber.MustExec(t, "CREATE TABLE renamed PARTITION OF event FOR VALUES IN (2); CREATE TABLE archive PARTITION OF event FOR VALUES IN (0)")
+	c.subscriber.MustExec(t, "INSERT INTO archive VALUES (0)")
+	c.Publisher.MustExec(t, "CREATE TABLE event_2 PARTITION OF event FOR VALUES IN (2); INSERT INTO event VALUES (2)")
+	c.MustRunCommand(t, "wait", "--timeout", "1m")
+	c.subscriber.Applier.Kill()
+	c.Publisher.MustExec(t, "TRUNCATE event")
+	c.Publisher.MustExec(t, "DROP TABLE event_2")
+
+	c.upgradeDaemons(t)
+	if cause := c.RequireState(t, "warehouse", "blocked").Error; !strings.Contains(cause, "partition public.archive") {
+		t.Errorf("expected a stop at the partition archive, actual %q", cause)
+	}
+	c.subscriber.MustExec(t, "ALTER TABLE event DETACH PARTITION archive")
+	c.RequireConverged(t)
+	c.subscriber.MustExec(t, "DO 'BEGIN ASSERT EXISTS (TABLE archive); END'")
+}

@@ -10,9 +10,51 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
+
+// publishedPartitions are the publisher's partitions below a root.
+type publishedPartitions struct {
+	hasName          map[schema.TableName]bool
+	outsideCondition string // selects the rows outside all explicit bounds
+}
+
+// newPublishedPartitions takes the definition of root. qualifier is as for schema.Bound.FormatCondition.
+func newPublishedPartitions(root schema.TableName, changes []schema.TableChange, qualifier string) publishedPartitions {
+	hasName := map[schema.TableName]bool{}
+	ranges := "false"
+	for _, change := range changes {
+		for _, partition := range change.Partitions {
+			hasName[partition.Name] = true
+			if partition.Parent == root && !partition.Values.IsDefault {
+				ranges += " OR " + cmp.Or(partition.Bound, &schema.Bound{}).FormatCondition(qualifier)
+			}
+		}
+	}
+	return publishedPartitions{hasName, "(" + ranges + ") IS NOT TRUE"}
+}
+
+// containsAny is false for the leaves of a subscriber that has its own partitioning.
+func (p publishedPartitions) containsAny(leaves []store.Leaf) bool {
+	return slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return p.hasName[leaf.TableName] })
+}
+
+// ExcludeLocalPartitions calls store.ID.ExcludeUnrecordedPartition for each leaf of root that the publisher's definition lacks.
+func ExcludeLocalPartitions(ctx context.Context, conn *pgx.Conn, id store.ID, root pg.OID, definition schema.TableChange) error {
+	published := newPublishedPartitions(definition.After.Table.Name, []schema.TableChange{definition}, "")
+	leaves, err := id.ListLeaves(ctx, conn, root)
+	if !published.containsAny(leaves) {
+		return err
+	}
+	for _, leaf := range leaves {
+		if err == nil && !published.hasName[leaf.TableName] {
+			err = id.ExcludeUnrecordedPartition(ctx, conn, root, leaf.OID, published.outsideCondition)
+		}
+	}
+	return err
+}
 
 // listLocalPartitions returns a condition for each partition of destination that only the subscriber has. It selects the
 // rows of the alias t that the subscription cannot have written there: all of a partition that is not accepted,
@@ -25,27 +67,17 @@ func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table 
 	if err != nil {
 		return nil, err
 	}
-	isPublished := map[schema.TableName]bool{}
-	publishedRanges := "false"
-	for _, change := range changes {
-		for _, partition := range change.Partitions {
-			isPublished[partition.Name] = true
-			if partition.Parent == table.source.Name && !partition.Values.IsDefault {
-				publishedRanges += " OR " + cmp.Or(partition.Bound, &schema.Bound{}).FormatCondition("t.")
-			}
-		}
-	}
+	published := newPublishedPartitions(table.source.Name, changes, "t.")
 	leaves, err := r.policy.StoreID.ListLeaves(ctx, conn, destination.OID)
 	// A returning table may have the rows of partitions that were removed meanwhile, and a filtered one those of partitions outside the slice.
-	followsRanges := !table.history.IsRetired && !table.isSuccessor && !table.plan.HasRowFilter &&
-		slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return isPublished[leaf.TableName] })
+	followsRanges := !table.history.IsRetired && !table.isSuccessor && !table.plan.HasRowFilter && published.containsAny(leaves)
 	for _, leaf := range leaves {
-		if leaf.IsRecorded || isPublished[leaf.TableName] {
+		if leaf.IsRecorded || published.hasName[leaf.TableName] {
 			continue
 		}
 		condition := leaf.LocalRowCondition
 		if followsRanges {
-			condition += " OR (" + publishedRanges + ") IS NOT TRUE"
+			condition += " OR " + published.outsideCondition
 		}
 		conditions = append(conditions, fmt.Sprintf("t.tableoid = %d::pg_catalog.oid AND (%s)", leaf.OID, condition))
 	}

@@ -5,12 +5,13 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 )
 
-// ListTargets returns the names of the tables that receive the rows of publications at lsn. publications are in UTF-8.
-func ListTargets(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) ([]protocol.TableName, error) {
+func resolveTargetsAt(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) ([]publication.Table, error) {
 	encodedPublications, err := publication.EncodeNames(log.GetState(), publications)
 	if err != nil {
 		return nil, err
@@ -20,9 +21,27 @@ func ListTargets(ctx context.Context, log *changelog.Log, publications []string,
 		return nil, err
 	}
 	targets, _ := publication.ResolveSlice(state, encodedPublications) // the stream reports a missing publication
+	return targets, nil
+}
+
+// DescribeRoots returns a SchemaChange message that would create the partitioned tables of ListTargets.
+func DescribeRoots(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) (entry.Message, error) {
+	targets, err := resolveTargetsAt(ctx, log, publications, keepsPartitions, lsn)
+	var changes []schema.TableChange
+	for _, target := range targets {
+		if target.IsPartitioned {
+			changes = append(changes, target.DescribeCopy())
+		}
+	}
+	return entry.AppendSchemaChange(nil, changes), err
+}
+
+// ListTargets returns the names of the tables that receive the rows of publications at lsn. publications are in UTF-8.
+func ListTargets(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) ([]protocol.TableName, error) {
+	targets, err := resolveTargetsAt(ctx, log, publications, keepsPartitions, lsn)
 	names := make([]protocol.TableName, len(targets))
 	for index, target := range targets {
 		names[index] = protocol.NewTableName(target.Table.Name)
 	}
-	return names, nil
+	return names, err
 }

@@ -16,7 +16,7 @@ BEGIN
         source := pg_catalog.concat(source, ' AND ' || pg_catalog.pg_get_partition_constraintdef(leaf));
     END IF;
     IF row_limit IS NOT NULL THEN
-        source := pg_catalog.format('(SELECT xmin FROM %s LIMIT %s) first_rows WHERE true', source, row_limit);
+        source := pg_catalog.format('(SELECT xmin, * FROM %s LIMIT %s) first_rows WHERE true', source, row_limit);
     END IF;
     RETURN pgfanout.has_matching_rows(queried, pg_catalog.format('SELECT FROM %s AND (%s)', source, condition));
 EXCEPTION WHEN insufficient_privilege THEN
@@ -158,6 +158,18 @@ CREATE OR REPLACE FUNCTION pgfanout.add_unrecorded_partitions(root regclass) RET
 BEGIN
     INSERT INTO pgfanout.unrecorded_partitions SELECT member FROM pgfanout.list_descendants(root)
     WHERE pg_catalog.pg_partition_root(root) IS NOT NULL AND pgfanout.get_partition_state(member) <> 'accepted';
+END $$;
+
+-- Makes an unrecorded leaf undecided, unless its first rows can be read and none satisfies condition.
+CREATE OR REPLACE FUNCTION pgfanout.exclude_unrecorded_partition(root regclass, leaf regclass, condition text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+BEGIN
+    BEGIN
+        IF NOT EXISTS (SELECT FROM pgfanout.unrecorded_partitions WHERE table_oid = leaf) THEN RETURN; END IF;
+        IF NOT pgfanout.has_partition_rows(root, leaf, condition, 10000) THEN RETURN; END IF;
+    EXCEPTION WHEN lock_not_available OR syntax_error_or_access_rule_violation OR data_exception THEN -- the subscriber's column may have another type
+    END;
+    PERFORM pg_catalog.set_config('synchronous_commit', 'off', true);
+    DELETE FROM pgfanout.unrecorded_partitions WHERE table_oid = leaf;
 END $$;
 
 -- Decides about some unrecorded leaves, before an UPDATE or a restore replaces the XIDs of their first rows.

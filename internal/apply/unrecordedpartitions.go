@@ -1,0 +1,44 @@
+package apply
+
+import (
+	"context"
+
+	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/order"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/protocol"
+)
+
+// The leaves that exist at an upgrade or an adoption have no record of their first writer, and are classified by the XIDs of their
+// rows; see store/functions/local_partitions.sql. Those do not show a load that has followed the attachment, but the publisher's bounds can.
+
+// classifyPartitions precedes the session's first entry, so that the rows are those at the position of state. The fileChecker continues it.
+func (s *session) classifyPartitions(ctx context.Context, state *order.State) error {
+	if err := s.excludeLocalPartitions(ctx, state); err != nil {
+		return err
+	}
+	s.files.mayClassifyPartitions = true
+	return s.control.store.ID.ClassifyUnrecordedPartitions(ctx, s.control.store.Conn)
+}
+
+// excludeLocalPartitions keeps the unrecorded leaves with rows outside the publisher's bounds from being accepted.
+func (s *session) excludeLocalPartitions(ctx context.Context, state *order.State) error {
+	id, conn := s.control.store.ID, s.control.store.Conn
+	roots, err := id.ListUnrecordedRoots(ctx, conn)
+	if len(roots) == 0 || state.Generation == 0 {
+		return err
+	}
+	message, err := s.relay.getClient().DescribeRoots(ctx, protocol.TargetsRequest{
+		SlotRequest: protocol.SlotRequest{Subscription: s.subscription.Name}, LSN: state.Position.LSN,
+	})
+	if err != nil {
+		return err
+	}
+	changes, err := entry.ParseSchemaChange(message)
+	for _, change := range changes {
+		if root := roots[change.After.Table.Name]; root != 0 && err == nil {
+			err = copier.ExcludeLocalPartitions(ctx, conn, id, root, change)
+		}
+	}
+	return err
+}
