@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -35,7 +36,7 @@ func (b *indexBuilder) runStatements() error {
 	}
 	defer sqlconn.Close(conn)
 	for err == nil {
-		if err = b.runNextStatement(ctx, conn); errors.Is(err, pgx.ErrNoRows) {
+		if err = b.runNextStatement(ctx, conn); errors.Is(err, pgx.ErrNoRows) || store.IsInterruption(err) {
 			err = task.Sleep(ctx, pendingStatementInterval)
 		}
 	}
@@ -43,31 +44,37 @@ func (b *indexBuilder) runStatements() error {
 }
 
 func (b *indexBuilder) runNextStatement(ctx context.Context, conn *pgx.Conn) error {
-	pending, err := b.connector.store.ID.ReadPendingStatement(ctx, conn)
+	pending, err := b.connector.store.ID.LockPendingStatement(ctx, conn)
 	if err != nil {
 		return err
 	}
-	// An interrupted attempt leaves an invalid index.
-	var isInvalid bool
-	err = conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass($1) AND NOT indisvalid)", pending.IndexName).Scan(&isInvalid)
-	if isInvalid {
+	if err = cmp.Or(b.runStatement(ctx, conn, pending), store.UnlockPendingStatement(ctx, conn, pending)); err != nil {
+		return err
+	}
+	return task.Sleep(ctx, b.retryDelay)
+}
+
+func (b *indexBuilder) runStatement(ctx context.Context, conn *pgx.Conn, pending store.PendingStatement) error {
+	index, isValid, err := store.FindPendingIndex(ctx, conn, pending)
+	if index != 0 && !isValid {
 		_, err = conn.Exec(ctx, "DROP INDEX CONCURRENTLY "+pending.IndexName)
 	}
 	if err == nil {
 		_, err = conn.Exec(ctx, pending.SQL)
 	}
-	if err != nil && !isRejection(err) {
+	if err != nil && !isRejection(err) || store.IsInterruption(err) {
 		return err
 	}
 	// A rollback for a conflict, a lack of resources and an I/O error can pass.
 	if state := sqlconn.GetErrorCode(err); state != "" && slices.Contains([]string{"40", "53", "58"}, state[:2]) {
 		b.logger.Warn("a schema change failed and will be repeated", "statement", toUTF8(b.connector.encoding, pending.SQL), "cause", toUTF8(b.connector.encoding, describeCause(err)))
 		b.retryDelay = min(max(2*b.retryDelay, pendingStatementInterval), maxStatementRetryDelay)
-		return task.Sleep(ctx, b.retryDelay)
+		return nil
 	}
 	b.retryDelay = 0
 	if err != nil {
 		b.logger.Warn("omitted a schema change", "statement", toUTF8(b.connector.encoding, pending.SQL), "cause", toUTF8(b.connector.encoding, describeCause(err)))
 	}
-	return store.DeletePendingStatement(ctx, conn, pending)
+	_, err = store.DeletePendingStatement(ctx, conn, pending)
+	return err
 }

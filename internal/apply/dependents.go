@@ -24,6 +24,10 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 	if sqlconn.HasErrorCode(err, codeWrongObjectType) {
 		return cmp.Or(e.requireNoTypedTable(), describeRefusal(err, statements))
 	}
+	const codeDependentObjects = "2BP01"
+	if refused.CanCascade && sqlconn.HasErrorCode(err, codeDependentObjects) { // they cannot be created again without the table
+		return describeRefusal(err, []ddl.Statement{{SQL: refused.SQL + " CASCADE"}})
+	}
 	if !isRefusal(err) || refused.Subject.Relation == 0 || sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return describeRefusal(err, statements)
 	}

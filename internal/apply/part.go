@@ -229,7 +229,7 @@ func (w *partWriter) describeStatement(err error) string {
 
 func (w *entryWriter) addRemedy(err error) error {
 	if statement, isKnown := w.findStatement(err); isKnown {
-		return w.addIndexRemedy(statement.Table, addDomainRemedy(statement.Table, statement.Table.AddRemedy(err)))
+		return w.addKeyRemedy(statement.Table, w.addIndexRemedy(statement.Table, addDomainRemedy(statement.Table, statement.Table.AddRemedy(err))))
 	}
 	return err
 }

@@ -32,6 +32,9 @@ func (e schemaEditor) applyChanges() error {
 			return err
 		}
 	}
+	if err := e.finishPendingStatements(); err != nil {
+		return err
+	}
 	if err := e.readCatalog(); err != nil {
 		return err
 	}

@@ -40,6 +40,14 @@ func hasUniqueIndex(version *schema.SliceTable, names []string) bool {
 	})
 }
 
+// ComparePrimaryKey returns the index of the table's primary key, or 0, and whether its columns are unique in version too.
+func (t *Table) ComparePrimaryKey(version *schema.SliceTable) (index pg.OID, isPublished bool) {
+	if primary := t.findPrimaryKey(); primary != nil {
+		return primary.OID, hasUniqueIndex(version, primary.Columns)
+	}
+	return 0, false
+}
+
 // isEnforceable is false for a deferrable index, since rows may hold duplicates in the middle of a transaction.
 func isEnforceable(index schema.Index) bool {
 	return index.Has(schema.IndexUnique) && !index.Has(schema.IndexDeferrable)
@@ -71,7 +79,7 @@ func findSuccessorIndex(change *schema.TableChange, before schema.Index) *schema
 // isConcurrent reports whether the other version of a table shows that an index is built or dropped CONCURRENTLY.
 func isConcurrent(other *schema.SliceTable, index schema.Index) bool {
 	return other != nil && slices.ContainsFunc(other.Definition.Indexes, func(candidate schema.Index) bool {
-		return candidate.Name == index.Name && candidate.Has(schema.IndexInvalid)
+		return (candidate.Name == index.Name || index.OID != 0 && candidate.OID == index.OID) && candidate.Has(schema.IndexInvalid)
 	})
 }
 
@@ -113,11 +121,6 @@ func isIndexObsolete(change *schema.TableChange, table *Table, existing Index) b
 // dropIndexes drops the subscriber's counterparts of the unique indexes that the publisher has dropped, which would reject
 // its rows, and with FollowsAll those of the others. One that remains takes the name of the index that it now stands for.
 func (g *Generator) dropIndexes(change *schema.TableChange, table *Table) {
-	for _, before := range listIndexes(change.Before) {
-		if g.FollowsAll && g.Catalog.StoreID != 0 && change.After.Definition != nil && findEquivalent(change.After, before) == nil {
-			g.addInternalStatement(g.Catalog.StoreID.GetBuildCancellationSQL(pg.QuoteIdentifier(table.Name.Namespace, before.Name)))
-		}
-	}
 	followed := slices.DeleteFunc(slices.Clone(table.Indexes), func(existing Index) bool {
 		return change.After.Definition == nil || existing.IsInherited || !existing.IsUnique && !g.FollowsAll
 	})
@@ -141,7 +144,7 @@ func (g *Generator) dropIndexes(change *schema.TableChange, table *Table) {
 		}
 		if !existing.IsUnique && isConcurrent(change.After, *origin) {
 			name := pg.QuoteIdentifier(table.Name.Namespace, existing.Name)
-			g.addStatement("DROP INDEX CONCURRENTLY IF EXISTS %s", name).ConcurrentIndex = name
+			g.addStatement("%s", GetConcurrentDropSQL(name)).ConcurrentIndex = name
 		} else {
 			g.dropIndex(table, existing)
 		}
@@ -270,7 +273,7 @@ func (g *Generator) addIndexes(change *schema.TableChange) {
 		if isUnique {
 			command = "CREATE UNIQUE INDEX"
 		}
-		definition := pg.QuoteIdentifier(g.reserveIndexName(change, index)) + " ON " + table.Name.Quote() + " (" + JoinIdentifiers(names) + ")"
+		definition := pg.QuoteIdentifier(g.reserveIndexName(change, index)) + formatIndexTarget(table.Name, names)
 		if isConcurrent(change.Before, index) && table.PartitionStrategy == 0 {
 			g.addStatement("%s CONCURRENTLY IF NOT EXISTS %s", command, definition).ConcurrentIndex = pg.QuoteIdentifier(table.Name.Namespace, index.Name)
 		} else {

@@ -30,7 +30,7 @@ func (c *Catalog) IsReadyForCopy(change *schema.TableChange) bool {
 	isTypeOutdated := func(t *schema.Type) bool {
 		return c.bindings[t.OID] != c.Types[t.GetName()] || len(c.listMissingLabels(change.After, nil, t)) > 0
 	}
-	if slices.ContainsFunc(listUserTypes(change.After.Table), isTypeOutdated) || len(c.ListConversions(change)) > 0 ||
+	if slices.ContainsFunc(listUserTypes(change.After.Table), isTypeOutdated) || len(c.ListConversions(change)) > 0 || c.listColumnsWithMissedFields(change) != nil ||
 		slices.ContainsFunc(change.After.Table.Columns, func(column schema.Column) bool { return table.LacksColumn(change, column) }) {
 		return false
 	}
@@ -156,7 +156,9 @@ func (g *Generator) ReleaseName(table *Table) {
 // DropTables drops tables in one statement, so that they may depend on each other.
 func (g *Generator) DropTables(tables ...*Table) {
 	if len(tables) > 0 {
-		g.addStatement("DROP TABLE %s", joinFormatted(tables, ", ", func(table *Table) string { return table.Name.Quote() }))
+		statement := g.addStatement("DROP TABLE %s", joinFormatted(tables, ", ", func(table *Table) string { return table.Name.Quote() }))
+		// CASCADE would also drop the children of an inheritance parent, with their rows.
+		statement.CanCascade = !slices.ContainsFunc(tables, func(table *Table) bool { return table.HasChildren && table.PartitionStrategy == 0 })
 	}
 }
 

@@ -122,6 +122,7 @@ func (g *Generator) renameFields(change *schema.TableChange, before, after *sche
 
 // alterFields adds the new fields of composite types, and with FollowsAll drops the dropped ones.
 func (g *Generator) alterFields(change *schema.TableChange) {
+	g.createTypes(change.After, g.Catalog.listColumnsWithMissedFields(change)...)
 	visitKeptTypes(change, func(before, after *schema.Type) {
 		existing := g.Catalog.bindings[after.OID]
 		if existing == nil || existing.Kind != schema.KindComposite {
@@ -156,20 +157,47 @@ func (g *Generator) createTypes(version *schema.SliceTable, columns ...schema.Co
 		case hasOtherBaseType(existing, t):
 			g.ConflictingTypes = append(g.ConflictingTypes, existing)
 		case existing.Kind == schema.KindComposite && existing == g.Catalog.FindOwnedType(t):
-			g.addMissedFields(existing, t)
+			for _, field := range g.Catalog.listMissedFields(t) {
+				g.addField(existing, field)
+			}
 		}
 	}
 }
 
-// addMissedFields adds the last fields of t if existing has exactly the others. The stream omits the changes of a type outside the slice.
-func (g *Generator) addMissedFields(existing *Type, t *schema.Type) {
-	fields := listFields(t)
-	count := min(len(existing.Fields), len(fields))
-	if slices.EqualFunc(existing.Fields, fields[:count], func(name string, field schema.Field) bool { return name == field.Name }) {
-		for _, field := range fields[count:] {
-			g.addField(existing, field)
+// listMissedFields returns the last fields of t if its owned counterpart has exactly the others, apart from retired ones.
+// The stream omits the changes of a type outside the slice, and those before a resync.
+func (c *Catalog) listMissedFields(t *schema.Type) (missed []schema.Field) {
+	existing := c.FindOwnedType(t)
+	if existing == nil || existing.Kind != schema.KindComposite {
+		return nil
+	}
+	names := existing.Fields
+	for _, field := range t.Fields {
+		switch {
+		case field.Type == nil:
+			if len(names) > 0 && !slices.ContainsFunc(listFields(t), func(other schema.Field) bool { return other.Name == names[0] }) {
+				names = names[1:]
+			}
+		case len(names) == 0:
+			missed = append(missed, field)
+		case names[0] == field.Name:
+			names = names[1:]
+		default:
+			return nil
 		}
 	}
+	return missed
+}
+
+// listColumnsWithMissedFields returns the existing columns of a table that enters the slice whose types have listMissedFields.
+func (c *Catalog) listColumnsWithMissedFields(change *schema.TableChange) (columns []schema.Column) {
+	for _, after := range change.After.Table.Columns {
+		if column := c.Tables[change.After.Table.Name].FindColumn(after.Name); column != nil && change.IsColumnNew(after.Number) && column.HasTypeOf(after) &&
+			slices.ContainsFunc(listColumnTypes(after), func(t *schema.Type) bool { return c.listMissedFields(t) != nil }) {
+			columns = append(columns, after)
+		}
+	}
+	return columns
 }
 
 func (g *Generator) addField(existing *Type, field schema.Field) {

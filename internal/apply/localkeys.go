@@ -1,0 +1,53 @@
+package apply
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
+)
+
+// A local key is a primary key that the publisher's table lacked at the last resync. Only an operator knows whether it
+// is the subscriber's own, or the resync has skipped its removal.
+
+// markLocalKeys follows the DDL of a resync, which gives the columns the publisher's names.
+func (b *tableBinder) markLocalKeys() error {
+	if !b.isResync {
+		return nil
+	}
+	tables, err := b.readTables(b.listCopiedNames()...)
+	if err != nil {
+		return err
+	}
+	isLocal := map[pg.OID]bool{}
+	for name, change := range b.copied {
+		if table := tables[name]; table != nil {
+			if index, isPublished := table.ComparePrimaryKey(change.After); index != 0 {
+				isLocal[index] = !isPublished
+			}
+		}
+	}
+	return b.store.MarkLocalKeys(b.sessionContext, isLocal)
+}
+
+// addKeyRemedy returns err, the error of a statement on table, or a conflict whose repair SQL drops the violated local key.
+func (w *entryWriter) addKeyRemedy(table *target.Table, err error) error {
+	raised, isServerError := errors.AsType[*pgconn.PgError](err)
+	if !isServerError || raised.ConstraintName == "" {
+		return err
+	}
+	var repairSQL string
+	if readErr := w.tables.runWithTimeout(func(ctx context.Context) (err error) {
+		repairSQL, err = w.tables.store.BuildLocalKeyRemoval(ctx, pg.QuoteIdentifier(raised.SchemaName, raised.ConstraintName))
+		return err
+	}); readErr != nil || repairSQL == "" {
+		return err
+	}
+	w.schema.isRepairHarmless = true
+	return failure.New(failure.CodeConflict, "%s (SQLSTATE %s); the publisher's table had no such key at the last resync, so drop it unless it is the subscriber's own",
+		raised.Message, raised.Code).WithTable(table.Source.Name).WithRepairSQL(repairSQL)
+}
