@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Promise: C6: subscriber-only values stay with their rows, or the copy stops.
 # Trigger: two rows exchange all published values while the applier is stopped, and the operator runs resync. CONTROL=1 omits resync.
+#   VARIANT=lost also erases the change log of the only relay.
 # Expected: the subscriber-only values follow their rows, or the subscription stops.
 # Actual: each row has the other's value.
 # Cause: GetResyncCheckSQL (internal/apply/target/succession.go) takes equal published values as proof that a row is the same.
@@ -12,6 +13,10 @@ start_replication
 set_up_subscriber "ALTER TABLE seat ADD note int" "UPDATE seat SET note = id"
 stop_applier
 set_up_publisher "UPDATE seat SET id = -id" "UPDATE seat SET id = 3 + id"
+if [ "${VARIANT:-}" = lost ] && ! is_control; then
+  stop_relay; rm -rf relay; start_relay
+  wait_until 30 is_relay_streaming || fail_setup "the new relay"
+fi
 is_control || "$PGFANOUT" resync s >resync.log 2>&1 || fail_setup "pgfanout resync"
 start_applier
 accept_explicit_stop
