@@ -19,4 +19,4 @@ A restore loads the records after it has attached the partitions, and the attach
 **Cost.** One stop for each partition, unless the operator runs `accept_partitions` for the root. A partition that the subscriber attaches again without a load usually needs
 one confirmation too, because no catalog shows when it was detached.
 
-**Limit.** By reading: a dump and restore after the attachment renews the acceptance, and a leaf that has been a table of the subscription itself is always accepted.
+**Limit.** By reading: a dump and restore after the attachment renews the acceptance, and a leaf that has been a table of the subscription itself is always accepted, unless it is [retired](bug-reattached-retired-partition-emptied.md).

@@ -9,7 +9,7 @@
 
 **Fix.** A view has a third stage, in which the partition is *hidden*: it keeps `Parent`, and so its publications, but its parent's change lists it as a former partition.
 The applier detaches it at the first transaction and retires it at the second. It used to drop the inherited foreign keys only of a table that was already retired,
-so the change now marks a former partition that is about to leave the slice.
+so the change now marks a former partition that is about to leave the slice. `verify --schema` and `--create-tables` use the same view, or they would attach it again.
 
 **Rejected.** Adding the partition to the publications of the view, which verdicts and the history of a slice compare with those of the log.
 

@@ -281,8 +281,10 @@ func (e tableClaimer) retireMember(root *ddl.Table, removal schema.Removal) erro
 	if slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool { return slices.ContainsFunc(change.Partitions, isSuccessor) }) {
 		return nil // repair SQL has created it
 	}
-	if err := e.retireTable(partition, removal.OID); err != nil || e.mode != config.SchemaChangesAll {
+	if err := e.retireTable(partition, removal.OID); err != nil {
 		return err
+	} else if e.mode != config.SchemaChangesAll {
+		return partitionEditor(e).detachRestrictiveMember(partition)
 	}
 	if hasRows, err := e.hasMatchingRows(partition, "true"); hasRows || err != nil {
 		return err

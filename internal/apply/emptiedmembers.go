@@ -7,6 +7,8 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -59,4 +61,26 @@ func (e partitionEditor) detachRemovedMember(parent *parentTable, table *ddl.Tab
 			WithTable(member.Name), member)
 	}
 	return e.detachFormerPartition(member, false)
+}
+
+// isRestrictiveSQL selects whether the partition $1 is beside a default partition, and can reject a row that its parent accepts.
+const isRestrictiveSQL = `SELECT EXISTS (SELECT FROM pg_inherits JOIN pg_partitioned_table ON partrelid = inhparent WHERE inhrelid = $1 AND partdefid NOT IN (0, $1) AND EXISTS (
+	SELECT FROM pg_class WHERE oid = $1 AND relkind = 'p'
+	UNION ALL SELECT FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = $1 AND (indisunique OR indisexclusion) AND NOT indisprimary AND NOT relispartition
+	UNION ALL SELECT FROM pg_constraint WHERE conrelid = $1 AND contype = 'c' AND coninhcount = 0))`
+
+// detachRestrictiveMember detaches an emptied member whose own partitions or constraints could reject the rows that the publisher's
+// default partition now takes. A missing privilege or a foreign key leaves it attached.
+func (e partitionEditor) detachRestrictiveMember(member *ddl.Table) error {
+	if e.mode == config.SchemaChangesNone {
+		return nil
+	}
+	var isRestrictive bool
+	if err := e.store.Conn.QueryRow(e.sessionContext, isRestrictiveSQL, member.OID).Scan(&isRestrictive); !isRestrictive {
+		return err
+	}
+	if hasRows, err := e.hasMatchingRows(member, "true"); hasRows || err != nil {
+		return err
+	}
+	return e.runSQL(member.GetDetachSQL(), sqlconn.CodeInsufficientPrivilege, codeForeignKeyViolation)
 }

@@ -86,6 +86,9 @@ func (e partitionEditor) addInheritance(changed *changedTable, link schema.Inher
 	if err = e.store.MarkFollowedChild(e.sessionContext, child.OID); err != nil {
 		return err
 	}
+	if err = e.relaxUnpublishedColumns(parent, child); err != nil {
+		return err
+	}
 	return e.attachPartition(parent, schema.Partition{OID: changed.change.GetTableOID(), Name: name}, child)
 }
 
@@ -102,4 +105,40 @@ func (e tableDetacher) leaveFormerRoot(change *schema.TableChange, table *ddl.Ta
 		return e.runSQL(table.GetDetachSQL())
 	}
 	return nil
+}
+
+// separateRemainingChildren precedes the DROP TABLE of dropped. The publisher has separated the other tables of the slice from
+// those, but their changes follow later, and one that has become a partition below a published root has none.
+func (e tableDetacher) separateRemainingChildren(dropped []*ddl.Table) error {
+	for _, parent := range dropped {
+		if !parent.HasChildren || parent.PartitionStrategy != 0 {
+			continue
+		}
+		descendants, err := e.readDescendants(parent.OID)
+		if err != nil {
+			return err
+		}
+		ownerships, err := tableClaimer(e).readOwnerships(descendants)
+		for name, child := range descendants {
+			if err == nil && child.IsDirect && ownerships[child.OID].State != store.ObjectLocal && !slices.ContainsFunc(dropped, func(table *ddl.Table) bool { return table.OID == child.OID }) {
+				err = e.runSQL((&ddl.Table{Name: name, Ancestors: []string{parent.Name.Quote()}}).GetDetachSQL())
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// relaxUnpublishedColumns drops NOT NULL from the replicated columns of parent that its new child lacks, and so never receives.
+func (e partitionEditor) relaxUnpublishedColumns(parent, child *ddl.Table) (err error) {
+	for _, column := range parent.Columns {
+		if err == nil && column.IsNotNull && !column.HasDefault && parent.IsColumnReplicated(&column) && child.FindColumn(column.Name) == nil {
+			// From PostgreSQL 18, parent can have a constraint of its own besides the inherited one.
+			action := " ALTER COLUMN " + pg.QuoteIdentifier(column.Name) + " DROP NOT NULL"
+			err = e.runSQL("ALTER TABLE " + column.Owner + action + "; ALTER TABLE " + parent.Name.Quote() + action)
+		}
+	}
+	return err
 }

@@ -310,11 +310,11 @@ func (e partitionEditor) leaveFormerParent(change *schema.TableChange, table *dd
 
 // detachFormerPartition leaves child attached if mayBeKept is set and the subscription does not follow its deletes.
 func (e partitionEditor) detachFormerPartition(child *ddl.Table, mayBeKept bool) error {
-	guard, err := tableClaimer(e).findTableGuard(child)
+	hasGuard, err := e.hasGuardedTable(child)
 	if err != nil {
 		return err
 	}
-	if mayBeKept && (e.keepsPartitions() || guard != nil) {
+	if mayBeKept && (e.keepsPartitions() || hasGuard) {
 		return e.store.MarkPartiallyPublished(e.sessionContext, child.AncestorOIDs[len(child.AncestorOIDs)-1])
 	}
 	e.schema.detachedNames = append(e.schema.detachedNames, child.Name)
@@ -323,6 +323,27 @@ func (e partitionEditor) detachFormerPartition(child *ddl.Table, mayBeKept bool)
 		e.schema.referencedPartitions = append(e.schema.referencedPartitions, child.OID)
 	}
 	return err
+}
+
+// hasGuardedTable reports whether findTableGuard has a result for table, or for a replicated table below a parent.
+func (e partitionEditor) hasGuardedTable(table *ddl.Table) (bool, error) {
+	if guard, err := tableClaimer(e).findTableGuard(table); guard != nil || err != nil || !table.HasChildren && table.PartitionStrategy == 0 {
+		return guard != nil, err
+	}
+	descendants, err := e.readDescendants(table.OID)
+	if len(descendants) == 0 {
+		return false, err
+	}
+	tables, err := e.readTables(slices.Collect(maps.Keys(descendants))...)
+	for _, descendant := range tables {
+		if !descendant.IsReplicated {
+			continue
+		}
+		if guard, err := tableClaimer(e).findTableGuard(descendant); guard != nil || err != nil {
+			return guard != nil, err
+		}
+	}
+	return false, err
 }
 
 // isListedPartition reports whether any parent lists a table.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -19,12 +20,17 @@ func (w *entryWriter) reconcileTables() error {
 	}
 	w.writer.Conn.ParseUnnamed(w.copy.staged.GetLockSQL(w.copy.mayLackPartition))
 	w.writer.Conn.QueueUnnamed()
-	messages := w.copy.staged.ListDefinitions(w.copy.hasEntryFailed)
 	var missedChanges []schema.TableChange
-	for _, message := range messages {
+	definitions := definitionGroups{indexByRoot: map[pg.OID]int{}}
+	for _, message := range w.copy.staged.ListDefinitions(w.copy.hasEntryFailed || w.schema.hasRenamedType) {
 		changes, err := entry.ParseSchemaChange(message)
 		for index := 0; err == nil && index < len(changes); index++ {
-			missedChanges, err = w.appendMissedChange(missedChanges, changes[index])
+			err = w.queryTransaction(func() error {
+				table, err := newDDLRunner(w, &changes[index]).readTable(&changes[index])
+				definitions.addDefinition(changes[index], table)
+				missedChanges = w.appendMissedChange(missedChanges, changes[index], table)
+				return err
+			})
 		}
 		if err != nil {
 			return err
@@ -32,26 +38,40 @@ func (w *entryWriter) reconcileTables() error {
 	}
 	// The tables of a hierarchy share their columns, so one message must rename them.
 	if missedChanges != nil {
-		messages = slices.Insert(slices.Clone(messages), 0, entry.AppendSchemaChange(nil, missedChanges))
+		definitions.groups = slices.Insert(definitions.groups, 0, missedChanges)
 	}
-	for _, message := range messages {
-		if err := w.applySchemaChange(message); err != nil {
+	for _, changes := range definitions.groups {
+		if err := w.applySchemaChange(entry.AppendSchemaChange(nil, changes)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// definitionGroups has the changes of each message. One message must convert the replicated partitions of a tree.
+type definitionGroups struct {
+	groups      [][]schema.TableChange
+	indexByRoot map[pg.OID]int
+}
+
+// addDefinition takes the subscriber's table of definition, or nil.
+func (d *definitionGroups) addDefinition(definition schema.TableChange, table *ddl.Table) {
+	if table != nil && table.IsReplicated && table.IsPartition {
+		root := table.AncestorOIDs[len(table.AncestorOIDs)-1]
+		if index, exists := d.indexByRoot[root]; exists {
+			d.groups[index] = append(d.groups[index], definition)
+			return
+		}
+		d.indexByRoot[root] = len(d.groups)
+	}
+	d.groups = append(d.groups, []schema.TableChange{definition})
+}
+
 // appendMissedChange appends the change, if any, that renames the columns which received the publisher's values under other names. If a row
 // has found no partition, that also adds the publisher's partitions to a table that has none of them.
-func (w *entryWriter) appendMissedChange(missedChanges []schema.TableChange, change schema.TableChange) ([]schema.TableChange, error) {
-	var table *ddl.Table
-	err := w.queryTransaction(func() (err error) {
-		table, err = newDDLRunner(w, &change).readTable(&change)
-		return err
-	})
+func (w *entryWriter) appendMissedChange(missedChanges []schema.TableChange, change schema.TableChange, table *ddl.Table) []schema.TableChange {
 	if table == nil {
-		return missedChanges, err
+		return missedChanges
 	}
 	before := *change.After.Table
 	before.Columns = slices.Clone(before.Columns)
@@ -71,7 +91,7 @@ func (w *entryWriter) appendMissedChange(missedChanges []schema.TableChange, cha
 	})
 	change.Before = &schema.SliceTable{Table: before.Seal(), Definition: change.After.Definition}
 	if before.ID == change.After.Table.ID && (!w.copy.mayLackPartition || len(change.Partitions) == 0) {
-		return missedChanges, nil
+		return missedChanges
 	}
-	return append(missedChanges, change), nil
+	return append(missedChanges, change)
 }

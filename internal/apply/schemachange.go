@@ -34,6 +34,7 @@ type schemaState struct {
 	// tablesByName has the last of changedTables that has had each name.
 	tablesByName    map[schema.TableName]*changedTable
 	hasRetiredTable bool
+	hasRenamedType  bool
 	// failedCreationSQL is the ddl.Statement.CreationSQL of the statement that has failed.
 	failedCreationSQL string
 	sharedCreation    *sharedCreation

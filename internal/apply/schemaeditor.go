@@ -128,8 +128,8 @@ func (e schemaEditor) isNewPartition(change *schema.TableChange) bool {
 
 // omitReadyTables removes the changes that only announce a copy, for an operator's table that needs no statement.
 func (e schemaEditor) omitReadyTables() {
-	// A table that an earlier change of the entry has created or renamed is visible only through changedTables.
-	if len(e.schema.changedTables) == 0 {
+	// A table that an earlier change of the entry has created or renamed, or the new name of its type, is visible only through changedTables.
+	if len(e.schema.changedTables) == 0 && !e.schema.hasRenamedType {
 		e.changes = slices.DeleteFunc(slices.Clone(e.changes), func(change *schema.TableChange) bool {
 			if !e.catalog.IsReadyForCopy(change) {
 				return false

@@ -108,8 +108,13 @@ func (e tableNamer) retireTables() error {
 		if err := tableClaimer(e).retireMembers(table, change.Partitions); err != nil {
 			return err
 		}
-		switch {
-		case e.mode != config.SchemaChangesAll || change.StillExists || change.Parent != nil && !change.Parent.IsPublished || e.keepsPartitions() && e.hasRemainingParent(table):
+		if e.mode != config.SchemaChangesAll || change.StillExists || change.Parent != nil && !change.Parent.IsPublished {
+			continue
+		}
+		switch isKept, err := e.isKeptByParent(table); {
+		case err != nil:
+			return err
+		case isKept:
 		case change.Parent != nil:
 			droppedParents = append(droppedParents, table)
 		case change.IsFullyPublished:
@@ -147,7 +152,30 @@ func (e tableNamer) retireTables() error {
 			dropped = append(dropped, parent)
 		}
 	}
+	if err := tableDetacher(e).separateRemainingChildren(dropped); err != nil {
+		return err
+	}
 	return e.runRequired(func(g *ddl.Generator) { g.DropTables(dropped...) })
+}
+
+// isKeptByParent reports whether a table that the publisher has dropped holds kept rows of a table that remains in the slice.
+// The publisher may have detached it in an earlier transaction.
+func (e tableNamer) isKeptByParent(table *ddl.Table) (bool, error) {
+	if !e.keepsPartitions() {
+		return false, nil
+	}
+	// An operator may have detached it to free its range.
+	if slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool {
+		return change.Parent != nil && slices.ContainsFunc(change.Parent.FormerPartitions, func(former schema.Partition) bool { return former.Name == table.Name })
+	}) {
+		return true, nil
+	}
+	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, table.AncestorOIDs...)
+	return e.hasRemainingParent(table) || slices.ContainsFunc(table.AncestorOIDs, func(oid pg.OID) bool {
+		return ownerships[oid].IsOwned() && !slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool {
+			return change.After == nil && change.GetTableOID() == ownerships[oid].PublisherOID
+		})
+	}), err
 }
 
 // acquireName renames occupant if it has the name of change's table only as a remnant of another table.

@@ -47,6 +47,7 @@ func (e typeEditor) renameTypes() error {
 		return e.runRequired(func(g *ddl.Generator) {
 			g.RenameTypes(e.changes...)
 			e.typeStatements = g.Statements
+			e.schema.hasRenamedType = e.schema.hasRenamedType || len(g.Statements) > 0
 		})
 	}
 	for _, change := range e.changes {

@@ -82,7 +82,7 @@ func (g *Generator) AddColumn(change *schema.TableChange, column schema.Column, 
 	case column.Type.OID >= pg.FirstNormalOID:
 		defaultClause = " DEFAULT NULL" // the subscriber's domain may have a default
 	}
-	if value != nil && isNotNull(change.After, column.Number) && !table.IsPartition {
+	if value != nil && isNotNull(change.After, column.Number) && !table.IsPartition && (!table.HasChildren || table.PartitionStrategy != 0) { // a child may not publish it
 		constraintClause = " NOT NULL"
 	}
 	buildStatement := func(column schema.Column) Statement {

@@ -36,7 +36,8 @@ func BuildPlan(ctx context.Context, publisher *published.Publisher, subscriber *
 		changes[index] = &schema.TableChange{After: target.Describe(), Rows: schema.RowsCopied, Inheritance: target.DescribeCopy().Inheritance}
 		unplanned[target.Table.Name] = changes[index]
 	}
-	parents := publication.DescribeParents(publisher.State, publications, targets)
+	// The applier of a subscription that keeps partitions attaches one whose detach is pending.
+	parents := publication.DescribeParents(publication.ViewState(publisher.State, publications, false), publications, targets)
 	p := &planner{
 		unplanned: unplanned, columnCounts: map[schema.TableName]int{},
 		parents: map[schema.TableName]*schema.TableChange{}, partitions: map[schema.TableName]schema.Partition{},

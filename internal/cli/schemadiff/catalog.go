@@ -114,8 +114,8 @@ const userNamespaceCondition = ` NOT IN (SELECT oid FROM pg_namespace WHERE nspn
 
 const (
 	tablesSQL = `SELECT oid, oid::regclass::text, relnamespace::regnamespace::text, relowner::regrole::text,
-			relkind = 'p', relkind = 'r' AND relpersistence = 'p', coalesce(pg_get_expr(relpartbound, 0), ''),
-			ARRAY(SELECT inhparent::regclass::text FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno),
+			relkind = 'p', relkind = 'r' AND relpersistence = 'p', CASE WHEN oid IN (SELECT inhrelid FROM pg_inherits WHERE inhdetachpending) THEN '' ELSE coalesce(pg_get_expr(relpartbound, 0), '') END,
+			ARRAY(SELECT inhparent::regclass::text FROM pg_inherits WHERE inhrelid = c.oid AND NOT inhdetachpending ORDER BY inhseqno),
 			relrowsecurity, relforcerowsecurity, oid IN (SELECT polrelid FROM pg_policy),
 			pg_has_role(relowner, 'USAGE'), (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = current_user)
 		FROM pg_class c WHERE relkind IN ('r', 'p') AND relnamespace` + userNamespaceCondition

@@ -85,11 +85,11 @@ func Compare(ctx context.Context, publisher *published.Publisher, subscriber *pg
 		return nil, err
 	}
 	c := &comparison{isComplete: map[string]bool{}, sequenceNames: map[string]string{}, isAltered: map[string]bool{}, isFunctionCreated: map[string]bool{}}
-	publications, err := publication.EncodeNames(publisher.State, subscription.Publications)
+	parents, err := publisher.DescribeParents(subscription, targets)
 	if err != nil {
 		return nil, err
 	}
-	for _, parent := range publication.DescribeParents(publisher.State, publications, targets) {
+	for _, parent := range parents {
 		c.parentOIDs = append(c.parentOIDs, parent.GetTableOID())
 	}
 	if err := c.readCatalogs(ctx, publisher.Conn, subscriber, targets); err != nil {

@@ -36,16 +36,23 @@ CREATE OR REPLACE FUNCTION pgfanout.get_unsigned_age(measured_xid xid) RETURNS b
     SELECT (pg_catalog.age(measured_xid)::int8 + 1000000) & 4294967295
 $$;
 
+-- The last transaction that has confirmed the rows of a leaf, or NULL. A record of its ownership, such as its retirement, does so too.
+CREATE OR REPLACE FUNCTION pgfanout.get_acceptance_xid(leaf regclass) RETURNS xid LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT xmin FROM (SELECT xmin FROM pgfanout.accepted_partitions WHERE table_oid = leaf UNION ALL SELECT xmin FROM pgfanout.owned_objects WHERE table_oid = leaf) records
+        ORDER BY pgfanout.get_unsigned_age(xmin) LIMIT 1);
+END $$;
+
 -- Whether a leaf was accepted after it was last attached below its replicated table. The attachments of pg_upgrade, which precede
 -- the creation of every index, do not count.
 CREATE OR REPLACE FUNCTION pgfanout.has_current_acceptance(leaf regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    acceptance_age constant bigint := (SELECT pg_catalog.min(pgfanout.get_unsigned_age(xmin)) FROM pgfanout.accepted_partitions WHERE table_oid = leaf);
+    acceptance_age constant bigint := pgfanout.get_unsigned_age(pgfanout.get_acceptance_xid(leaf));
     attachment_age bigint;
     ancestor regclass := leaf;
 BEGIN
     IF acceptance_age IS NULL THEN RETURN false; END IF;
-    WHILE ancestor IS NOT NULL AND NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid = ancestor) LOOP
+    WHILE ancestor IS NOT NULL AND (ancestor = leaf OR NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid = ancestor)) LOOP
         SELECT inhparent, pgfanout.get_unsigned_age(xmin) INTO ancestor, attachment_age FROM pg_catalog.pg_inherits WHERE inhrelid = ancestor;
         IF attachment_age < acceptance_age AND attachment_age < (SELECT pgfanout.get_unsigned_age(xmin) FROM pg_catalog.pg_index
             WHERE indrelid = 'pgfanout.positions'::regclass AND indisprimary)
@@ -60,18 +67,18 @@ END $$;
 CREATE OR REPLACE FUNCTION pgfanout.format_unconfirmed_row_condition(leaf regclass, OUT condition text) LANGUAGE plpgsql AS $$
 BEGIN
     condition := pgfanout.format_committed_row_condition();
-    condition := pg_catalog.concat(condition, (SELECT pg_catalog.format(' AND pg_catalog.age(xmin) BETWEEN -1000000 AND ((pg_catalog.age(%L::pg_catalog.xid)::int8 + 1000000) & 4294967295) - 1000001', xmin)
-        FROM pgfanout.accepted_partitions WHERE table_oid = leaf ORDER BY pgfanout.get_unsigned_age(xmin) LIMIT 1));
+    condition := pg_catalog.concat(condition, (SELECT pg_catalog.format(' AND pg_catalog.age(xmin) BETWEEN -1000000 AND ((pg_catalog.age(%L::pg_catalog.xid)::int8 + 1000000) & 4294967295) - 1000001', acceptance_xid)
+        FROM pgfanout.get_acceptance_xid(leaf) acceptance_xid WHERE acceptance_xid IS NOT NULL));
     RAISE EXCEPTION 'release the locks, which a prepared transaction would keep';
 EXCEPTION WHEN raise_exception THEN
 END $$;
 
--- The state of a leaf: 'accepted', also if it is or was a table of a subscription; 'shared' if it had other rows when
+-- The state of a leaf: 'accepted', also if it is a table of a subscription that is not retired; 'shared' if it had other rows when
 -- a subscription first inserted into it; or 'undecided'.
 CREATE OR REPLACE FUNCTION pgfanout.get_partition_state(leaf regclass, OUT leaf_state text) LANGUAGE plpgsql AS $$
 BEGIN
-    leaf_state := CASE WHEN pgfanout.has_current_acceptance(leaf) OR EXISTS (SELECT FROM pgfanout.owned_objects WHERE table_oid = leaf)
-            OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid = leaf) THEN 'accepted'
+    leaf_state := CASE WHEN pgfanout.has_current_acceptance(leaf) OR coalesce((SELECT state <> 'retired' FROM pgfanout.owned_objects WHERE table_oid = leaf ORDER BY id + 0 DESC LIMIT 1),
+            EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid = leaf)) THEN 'accepted'
         WHEN EXISTS (SELECT FROM pgfanout.shared_partitions WHERE table_oid = leaf) THEN 'shared' ELSE 'undecided' END;
     RAISE EXCEPTION 'release the locks, which a prepared transaction would keep';
 EXCEPTION WHEN raise_exception THEN
