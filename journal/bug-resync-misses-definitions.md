@@ -17,3 +17,11 @@ that the publisher's table lacks, and a conflict with such a key has repair SQL 
 
 **Wrong guess.** A skipped `RENAME VALUE` was thought to break a later `ADD VALUE`. The copy adds the new label beside the former one. Only the reuse of the former name
 stops, and its repair SQL works, as a scenario shows.
+
+## A label's name was reused before the resync
+
+**Symptom.** If the `resync` skipped both the rename and the reuse, the label kept its former position, and `ORDER BY` silently differed from the publisher's.
+
+**Fix.** A type that lacks a label, but has a later one in another position, now gets the same stop. A type that has all earlier labels may have an order of its own, and continues.
+
+**Rejected.** Following the rename. Staged rows can have the subscriber's enum, so a rename inside the copy could change them.

@@ -49,7 +49,7 @@ func (e typeEditor) requireLabelOrder() error {
 	}
 	e.schema.isRepairHarmless = true
 	return failure.New(failure.CodeSubscriberSchema, "the publisher has added the label %q to type %s, and the subscriber has it in another position, "+
-		"as after a rolled-back ADD VALUE; rename that, which also changes the subscriber's own rows that have it", label.Name, existing.Name).
+		"as after a rolled-back ADD VALUE or a missed RENAME VALUE; rename that, which also changes the subscriber's own rows that have it", label.Name, existing.Name).
 		WithRepairSQL(fmt.Sprintf("ALTER TYPE %s RENAME VALUE %s TO %s", existing.Name.Quote(), pg.QuoteLiteral(label.Name),
 			pg.QuoteLiteral(ddl.FormatSuffixedName(label.Name, "dropped", label.OID))))
 }

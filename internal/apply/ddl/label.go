@@ -81,6 +81,9 @@ func (g *Generator) ListMissingLabels(changes ...*schema.TableChange) (missing [
 // of the transaction for which it was committed. It returns no type whose earlier labels have an order of their own.
 func (c *Catalog) FindMisplacedLabel(changes ...*schema.TableChange) (misplacedType *Type, misplaced schema.EnumLabel) {
 	for _, change := range changes {
+		if existing, label := c.findReusedLabel(change); existing != nil {
+			return existing, label
+		}
 		visitKeptTypes(change, func(before, after *schema.Type) {
 			existing := c.FindOwnedType(after)
 			if existing == nil || existing.Kind != schema.KindEnum || change.After.Definition == nil || len(before.Labels) == 0 ||
@@ -105,6 +108,37 @@ func (c *Catalog) FindMisplacedLabel(changes ...*schema.TableChange) (misplacedT
 		})
 	}
 	return misplacedType, misplaced
+}
+
+// findReusedLabel is FindMisplacedLabel for a replicated table that has missed schema changes. If its type lacks a label, but has
+// a later one in another position, the publisher has renamed that and added its name again.
+func (c *Catalog) findReusedLabel(change *schema.TableChange) (*Type, schema.EnumLabel) {
+	if change.Before != nil || change.After.Definition == nil || !cmp.Or(c.Tables[change.After.Table.Name], &Table{}).IsReplicated {
+		return nil, schema.EnumLabel{}
+	}
+	for _, t := range listUserTypes(change.After.Table) {
+		existing := c.FindOwnedType(t)
+		if existing == nil || existing.Kind != schema.KindEnum {
+			continue
+		}
+		isShared := map[string]bool{}
+		selectShared := func(labels []string) []string {
+			return slices.DeleteFunc(slices.Clone(labels), func(label string) bool { return !isShared[label] })
+		}
+		for index, label := range t.Labels { // in order of creation
+			if slices.Contains(existing.Labels, label.Name) {
+				isShared[label.Name] = true
+			}
+			if slices.Equal(selectShared(existing.Labels), selectShared(listLabels(change.After, t))) {
+				continue
+			}
+			if len(isShared) <= index {
+				return existing, label
+			}
+			break // the subscriber has an order of its own
+		}
+	}
+	return nil, schema.EnumLabel{}
 }
 
 // listMissingLabels returns the labels that the counterpart of t lacks after renames.
