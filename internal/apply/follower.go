@@ -34,7 +34,9 @@ type follower struct {
 
 // openFollower fails if the subscription is known to close a cycle.
 func openFollower(c *connector, relay *relayClient, cycles *cycle.Detector, fillfactors *fillfactorAdjuster, isCopying bool) (*follower, error) {
-	conn, err := c.joinSession("SET client_encoding = UTF8; SET lock_timeout = '100ms'; SET synchronous_commit = local")
+	utf8Connector := *c
+	utf8Connector.encoding = "UTF8"
+	conn, err := utf8Connector.joinSession("SET lock_timeout = '100ms'; SET synchronous_commit = local")
 	if err != nil {
 		return nil, err
 	}

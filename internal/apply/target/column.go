@@ -87,6 +87,7 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 	}
 	column.maxLength = maxLength
 	column.isUTF8 = row.isUTF8
+	column.chooseTranscoding(sourceType, row)
 	if column.isText {
 		column.parameterType = datum.TextOID
 	}

@@ -1,6 +1,7 @@
 package target
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/schema"
 )
@@ -27,6 +29,8 @@ type typeNode struct {
 	parts []*typeNode
 	// checkValue, unless nil, refuses a value of this base type that the subscriber would silently change.
 	checkValue func(data []byte) error
+	// transcodedEncoding is the result of sqlconn.GetTranscodedEncoding.
+	transcodedEncoding string
 
 	// These are set only in the copy that a Column has.
 	checkedTypes   []*typeNode
@@ -62,7 +66,8 @@ func loadColumnTypes(ctx context.Context, conn *pgx.Conn, definitions []*definit
 		return nodes[oid]
 	}
 	getParameter := conn.PgConn().ParameterStatus
-	isUTF8 := getParameter("client_encoding") == "UTF8" && getParameter("server_encoding") != "SQL_ASCII"
+	transcodedEncoding := sqlconn.GetTranscodedEncoding(conn)
+	isUTF8 := transcodedEncoding == "" && getParameter("client_encoding") == "UTF8" && getParameter("server_encoding") != "SQL_ASCII"
 	mayLackCharacters := getParameter("client_encoding") != getParameter("server_encoding")
 	for _, d := range definitions {
 		for index := range d.columns {
@@ -83,7 +88,8 @@ func loadColumnTypes(ctx context.Context, conn *pgx.Conn, definitions []*definit
 			for _, oid := range node.PartOIDs {
 				node.parts = append(node.parts, getNode(oid))
 			}
-			node.checkValue = chooseValueCheck(node.OID, getParameter)
+			node.checkValue = chooseValueCheck(node.OID, transcodedEncoding, getParameter)
+			node.transcodedEncoding = transcodedEncoding
 			*nodes[node.OID] = node
 		}
 	}
@@ -91,18 +97,22 @@ func loadColumnTypes(ctx context.Context, conn *pgx.Conn, definitions []*definit
 }
 
 // chooseValueCheck returns typeNode.checkValue for a connection with the given parameters.
-func chooseValueCheck(oid pg.OID, getParameter func(string) string) func(data []byte) error {
+func chooseValueCheck(oid pg.OID, transcodedEncoding string, getParameter func(string) string) func(data []byte) error {
 	const maxNameSize = 63
-	encoding := getParameter("client_encoding")
+	encoding, serverEncoding := cmp.Or(transcodedEncoding, getParameter("client_encoding")), getParameter("server_encoding")
 	switch {
 	case oid == datum.IntervalOID:
 		var majorVersion int
 		if _, _ = fmt.Sscanf(getParameter("server_version"), "%d", &majorVersion); majorVersion < datum.FirstInfiniteIntervalVersion {
 			return datum.CheckInterval
 		}
-	case oid == datum.NameOID && encoding != "UTF8" && getParameter("server_encoding") == "UTF8":
+	case oid == datum.NameOID && encoding != "UTF8" && (serverEncoding == "UTF8" || transcodedEncoding != ""):
 		return func(data []byte) error {
-			if name, err := datum.ToUTF8(encoding, data); err == nil && len(name) > maxNameSize {
+			name, err := datum.ToUTF8(encoding, data)
+			if stored, err := datum.FromUTF8(serverEncoding, name); err == nil {
+				name = string(stored)
+			}
+			if err == nil && len(name) > maxNameSize {
 				return fmt.Errorf("a value of type name has %d bytes in the subscriber's encoding: the limit is %d", len(name), maxNameSize)
 			}
 			return nil

@@ -126,16 +126,16 @@ func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, e
 	if err := t.checkValue(index, data); err != nil {
 		return nil, err
 	}
-	if !t.Columns[index].isText {
-		return append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), t.checkLength(index, data)
-	}
 	start := len(dst)
+	if !t.Columns[index].isText {
+		return t.finishValue(append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), start, index)
+	}
 	dst, err := t.Columns[index].appendText(append(dst, 0, 0, 0, 0), t.Source.Columns[index].Type, data)
 	if err != nil {
 		return nil, t.newSchemaError("convert a value to text: %v", err).WithColumn(t.Source.Columns[index].Name)
 	}
 	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
-	return dst, t.checkLength(index, dst[start+4:])
+	return t.finishValue(dst, start, index)
 }
 
 func (w *Writer) queueInputs(sql string, rowCount int) {

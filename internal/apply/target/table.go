@@ -115,7 +115,9 @@ type Column struct {
 	isIdentityAlways bool
 	maxLength        int  // in characters, of a varchar that may be narrower than the publisher's column; else 0
 	isUTF8           bool // otherwise maxLength is compared with bytes
-	isIndexed        bool // as one of the leading columns of a B-tree or hash index
+
+	transcodedEncoding string // from which a Writer converts the values, or ""
+	isIndexed          bool   // as one of the leading columns of a B-tree or hash index
 }
 
 // OperationKind is the kind of an Operation.

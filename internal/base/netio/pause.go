@@ -3,7 +3,6 @@ package netio
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"syscall"
@@ -39,8 +38,8 @@ func setLowWaterMark(conn net.Conn, size int) error {
 // controlSocket calls control with the file descriptor of a TCP connection, with or without TLS. For
 // any other connection it returns errors.ErrUnsupported.
 func controlSocket(conn net.Conn, control func(descriptor int) error) error {
-	if secure, isTLS := conn.(*tls.Conn); isTLS {
-		conn = secure.NetConn()
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return controlSocket(wrapper.NetConn(), control)
 	}
 	tcpConn, isTCP := conn.(*net.TCPConn)
 	if !isTCP {

@@ -67,18 +67,6 @@ func Close(conn interface{ Close(context.Context) error }) {
 	_ = conn.Close(ctx) // the socket is closed in any case
 }
 
-// SetEncoding sets client_encoding, unless encoding is empty.
-func SetEncoding(ctx context.Context, conn *pgx.Conn, encoding string) error {
-	if encoding == "" {
-		return nil
-	}
-	_, err := conn.Exec(ctx, "SELECT pg_catalog.set_config('client_encoding', $1, false)", encoding)
-	if HasErrorCode(err, CodeFeatureNotSupported, CodeInvalidParameterValue) {
-		return fmt.Errorf("PostgreSQL cannot convert the publisher's encoding %s to the subscriber's; create the subscriber's database in UTF8 or %[1]s: %w", encoding, err)
-	}
-	return err
-}
-
 // The SQLSTATE codes that pgfanout distinguishes.
 const (
 	CodeFeatureNotSupported   = "0A000"

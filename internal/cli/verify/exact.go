@@ -24,7 +24,11 @@ type sentColumn struct {
 var exactValueFormats = map[string]string{
 	"tsquery":   "tsquerysend(%s)",
 	"tsquery[]": "array_send(%s)",
-	"xml[]":     "textsend(concat(array_dims(%s), cardinality(%[1]s), ARRAY(SELECT " + buildXMLText("pgfanout_element") + " FROM unnest(%[1]s) pgfanout_element)))",
+}
+
+// exactTextFormats is exactValueFormats for an argument of side.buildBytes.
+var exactTextFormats = map[string]string{
+	"xml[]": "concat(array_dims(%s), cardinality(%[1]s), ARRAY(SELECT " + buildXMLText("pgfanout_element") + " FROM unnest(%[1]s) pgfanout_element))",
 }
 
 // buildXMLText returns the text of an xml value. xml_out would omit a leading newline.
@@ -48,6 +52,9 @@ func (c *comparison) addExactValue(ctx context.Context, index int) error {
 	if format, hasFormat := exactValueFormats[baseType]; hasFormat {
 		c.publisherSide.exactValues[index] = fmt.Sprintf(format, pg.QuoteIdentifier(column.Name))
 		c.subscriberSide.exactValues[index] = c.publisherSide.exactValues[index]
+	} else if format, hasFormat := exactTextFormats[baseType]; hasFormat {
+		text := fmt.Sprintf(format, pg.QuoteIdentifier(column.Name))
+		c.publisherSide.exactValues[index], c.subscriberSide.exactValues[index] = c.publisherSide.buildBytes(text), c.subscriberSide.buildBytes(text)
 	}
 	expression, err := c.target.BuildColumnValue(ctx, c.publisher.Conn, column)
 	c.publisherSide.sentColumns[index] = sentColumn{expression, column.Type}

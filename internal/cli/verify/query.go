@@ -13,6 +13,7 @@ import (
 
 	applytarget "pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/schema"
@@ -210,20 +211,27 @@ func (s *side) joinKeyColumns(format func(keyIndex, columnIndex int) string) str
 
 func (s *side) buildRowText() string { return "ROW(" + strings.Join(s.expressions, ", ") + ")::text" }
 
-// buildHash uses textsend, which converts to the client encoding, the same on both sides.
+// buildBytes returns a text as bytea in the publisher's encoding. textsend converts to client_encoding.
+func (s *side) buildBytes(text string) string {
+	if encoding := sqlconn.GetTranscodedEncoding(s.conn); encoding != "" {
+		return "convert(textsend(" + text + "), 'UTF8', " + pg.QuoteLiteral(encoding) + ")"
+	}
+	return "textsend(" + text + ")"
+}
+
 func (s *side) buildHash() string {
 	values := slices.Clone(s.expressions)
 	for index, exact := range s.exactValues {
 		values[index] = "sha256(" + exact + ")"
 	}
-	return "sha256(textsend(ROW(" + strings.Join(values, ", ") + ")::text))"
+	return "sha256(" + s.buildBytes("ROW("+strings.Join(values, ", ")+")::text") + ")"
 }
 
 func (s *side) buildKey() string {
 	if !s.hasKey() {
 		return "textsend(encode(" + s.buildHash() + ", 'hex'))"
 	}
-	return "textsend(ROW(" + s.joinKeyColumns(func(_, index int) string { return s.expressions[index] }) + ")::text)"
+	return s.buildBytes("ROW(" + s.joinKeyColumns(func(_, index int) string { return s.expressions[index] }) + ")::text")
 }
 
 // buildQuery selects the columns that parseRow expects.
@@ -360,7 +368,7 @@ func (s *side) readValues(ctx context.Context, keys []string) (map[string][]*str
 // readValueHashes returns a hash of each value of the rows that have the keys, by key.
 func (s *side) readValueHashes(ctx context.Context, keys []string) (map[string][]*string, error) {
 	return s.readColumns(ctx, keys, func(index int) string {
-		return "sha256(" + cmp.Or(s.exactValues[index], "textsend("+buildText(s.columns[index])+")") + ")"
+		return "sha256(" + cmp.Or(s.exactValues[index], s.buildBytes(buildText(s.columns[index]))) + ")"
 	})
 }
 

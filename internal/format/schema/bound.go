@@ -3,6 +3,7 @@ package schema
 import (
 	"strings"
 
+	"pgfanout/internal/base/charset"
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 )
@@ -91,7 +92,13 @@ func (c BoundColumn) formatOrderedOperand(expression string) string {
 	if c.Encoding == "" {
 		return c.formatOperand(expression)
 	}
-	return "pg_catalog.convert_to((" + c.formatOperand(expression) + ")::pg_catalog.text, " + pg.QuoteLiteral(c.Encoding) + ")"
+	text, encoding := "("+c.formatOperand(expression)+")::pg_catalog.text", pg.QuoteLiteral(c.Encoding)
+	if !charset.IsConvertedThroughUTF8(c.Encoding) {
+		return "pg_catalog.convert_to(" + text + ", " + encoding + ")"
+	}
+	// The server may have no direct conversion.
+	intermediate := "CASE WHEN pg_catalog.getdatabaseencoding() IN (" + encoding + ", 'SQL_ASCII', 'MULE_INTERNAL') THEN " + encoding + " ELSE 'UTF8' END"
+	return "pg_catalog.convert(pg_catalog.convert_to(" + text + ", " + intermediate + "), " + intermediate + ", " + encoding + ")"
 }
 
 func (t BoundTerm) formatList(qualifier string) string {
