@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 
 	"pgfanout/internal/format/failure"
@@ -229,6 +230,9 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 		case code == failure.CodeSubscriberSchema:
 			r.log = append(r.log, "copy> "+actual.Failure.RepairSQL)
 			repairErr = r.subscriber.Exec(ctx, actual.Failure.RepairSQL)
+		case code == failure.CodeCopyRejected && narrowKeyPattern.MatchString(actual.Error):
+			r.log = append(r.log, "-- drop the narrow key")
+			repairErr = r.dropNarrowKey(ctx, narrowKeyPattern.FindStringSubmatch(actual.Error)[1])
 		case isUnpaired && r.hasResync && r.hasChangedRows, !isUnpaired && code == failure.CodeCopyRequired && r.hasSuccessor:
 			r.log = append(r.log, "-- delete the subscriber's rows that differ, after: "+actual.Error)
 			repairErr = r.deleteDifferingRows(ctx)
@@ -260,4 +264,16 @@ func (r *copyRound) deleteDifferingRows(ctx context.Context) error {
 		err = errors.New("the copy has stopped although the slice has every row of the subscriber")
 	}
 	return err
+}
+
+// narrowKeyPattern matches the error of a copy into an empty table, which the unique index itself rejects.
+var narrowKeyPattern = regexp.MustCompile(`duplicate key value violates unique constraint "(case_\d+_(?:pkey|id_key))"`)
+
+// dropNarrowKey fails unless two rows of the slice have one id.
+func (r *copyRound) dropNarrowKey(ctx context.Context, constraint string) error {
+	err := r.top.Publisher.Exec(ctx, r.replacer.Replace("DO $$ BEGIN ASSERT EXISTS (SELECT FROM $name "+r.filter+" GROUP BY id HAVING count(*) > 1), 'the slice has no duplicate id'; END $$"))
+	if err != nil {
+		return err
+	}
+	return r.subscriber.Exec(ctx, r.replacer.Replace("ALTER TABLE $name DROP CONSTRAINT "+constraint+"; CREATE INDEX ON $name (id)"))
 }
