@@ -33,6 +33,10 @@ func SetEncoding(ctx context.Context, conn *pgx.Conn, encoding string) error {
 	if err != nil || transcodedEncoding == GetTranscodedEncoding(conn) {
 		return err
 	}
+	// A transcoder has the types only of the statements that are prepared through it.
+	if err = conn.DeallocateAll(ctx); err != nil {
+		return err
+	}
 	return installTranscoder(ctx, conn.PgConn(), transcodedEncoding)
 }
 
