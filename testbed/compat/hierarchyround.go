@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -178,12 +179,11 @@ func (r *hierarchyRound) waitUntilAppliedOrRepaired(ctx context.Context, lsn pg.
 			table := actual.Failure.Table
 			switch key := [2]string{subscriber.Name, table.String()}; {
 			case !slices.Contains([]string{"conflict", "blocked", "lost"}, actual.State), transientStopPattern.MatchString(actual.Error), isRepaired[key]:
-			case strings.Contains(actual.Error, "has no key by which"), strings.Contains(actual.Error, "has also changed keys"),
-				strings.Contains(actual.Error, "it was created and rewritten"),
-				strings.Contains(actual.Error, "its rows differ from those that have values"): // in retired columns
+			case r.isCausedBy(actual.Error, "has no key by which|has also changed keys|it was created and rewritten", " TYPE int8 |SET UNLOGGED"),
+				r.isCausedBy(actual.Error, "it has been unpublished", "SET SCHEMA|SET UNLOGGED|DROP TABLE|RENAME TO|TACH PARTITION"):
 				isRepaired[key] = true
 				stopErr = (&round{top: r.top, statistics: r.statistics}).resyncTable(ctx, subscriber.Name, table.String())
-			case strings.Contains(actual.Error, "keys may have changed while it was unlogged"): // no case updates an unlogged table
+			case r.isCausedBy(actual.Error, "keys may have changed while it was unlogged", "SET UNLOGGED"): // no case updates an unlogged table
 				isRepaired[key] = true
 				r.statistics.RepairCount.Add(1)
 				stopErr = subscriber.Exec(ctx, actual.Failure.RepairSQL)
@@ -205,6 +205,17 @@ func (r *hierarchyRound) waitUntilAppliedOrRepaired(ctx context.Context, lsn pg.
 		return pendingErr
 	})
 	return errors.Join(err, stopErr)
+}
+
+var droppedColumnPattern = regexp.MustCompile(`DROP (amount|c\d+)`)
+
+// isCausedBy reports whether message matches stopPattern, and names a case that has retired a column and has
+// a statement which matches statementPattern.
+func (r *hierarchyRound) isCausedBy(message, stopPattern, statementPattern string) bool {
+	return regexp.MustCompile(stopPattern).MatchString(message) && slices.ContainsFunc(r.cases, func(c *hierarchyCase) bool {
+		return c.namespace == caseIndexPattern.FindString(message) && slices.ContainsFunc(c.log, droppedColumnPattern.MatchString) &&
+			slices.ContainsFunc(c.log, regexp.MustCompile(statementPattern).MatchString)
+	})
 }
 
 func (r *hierarchyRound) compareSubscribers(ctx context.Context) error {
