@@ -1,19 +1,20 @@
-# Open: two encodings without a direct conversion do not replicate
+# Two encodings without a direct conversion did not replicate
 
 Found by an independent test of the decoder, by a model: `decoder/encodings_without_direct_conversion_block`.
 
-**Symptom.** From WIN1252 to LATIN1, the subscription is `blocked` before its first row.
+**Symptom.** From WIN1252 to LATIN1, the subscription was `blocked` before its first row.
 
 **Cause.** The applier sets `client_encoding` to the publisher's encoding, and PostgreSQL converts few pairs without UTF8.
 
-**Not fixed; no fix was built.** The applier would have to transcode every name, GID and value, including the strings inside binary values. A
-subscriber in UTF8 or in the publisher's encoding works.
+**Fix.** For such a pair, `sqlconn.SetEncoding` selects UTF8 and replaces the socket by a transcoder, after the login, so channel binding still works. That converts SQL,
+errors, and the parameters and results whose types the server has described. The writers convert row values themselves, and send as text each type whose binary format mixes
+strings with other bytes. `verify` and partition bounds convert through UTF8 in SQL. No other pair uses the transcoder.
 
-Two shortcuts were examined. `CREATE DEFAULT CONVERSION` on the subscriber needs a C function, and the built-in ones reject any other pair of encodings.
-Sending the bytes without conversion is right only for ASCII, and the strings inside binary values would need the same traversal to prove that.
+**Rejected.** `CREATE DEFAULT CONVERSION` needs a C function, and the built-in ones reject any other pair. Sending unconverted bytes is right only for ASCII.
 
-Two more designs were examined, and not built. A transcoder in the connection needs the type of each binary parameter and `COPY` field, which the
-protocol does not carry, and a wrapped socket disables the driver's channel binding. Converting only row values, on a UTF8 session, would mix two encodings in
-names, bounds, GIDs, error messages and the keys of `verify` and `repair`; one missed place would turn a refusal into wrong rows.
+**Wrong guesses.** The scenarios and the random rounds were run once from WIN1252 to LATIN9, which found two mistakes. A statement that was prepared before the transcoder
+had no types, so its `bytea` was read as text. The send format of `tsquery` has text, so `verify` reported equal values as different.
 
-`check` now names the remedy, as `status` does (`TestCheckNamesTheRemedyForEncodingsWithoutConversion`).
+**Test.** `testbed/compat/testdata/transcoding.txt` and `TestSetEncodingWithoutDirectConversion`. The two tests of the refusal now use EUC_TW.
+
+**Cost.** Such a pair converts each string twice; this was not measured. A publisher in EUC_TW or EUC_JIS_2004, for which Go has no tables, and MULE_INTERNAL still need a direct conversion.

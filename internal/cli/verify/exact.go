@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/schema"
 )
@@ -26,9 +27,16 @@ var exactValueFormats = map[string]string{
 	"tsquery[]": "array_send(%s)",
 }
 
-// exactTextFormats is exactValueFormats for an argument of side.buildBytes.
+// exactTextFormats is exactValueFormats for an argument of side.buildBytes. It is preferred if the send formats have different encodings.
 var exactTextFormats = map[string]string{
-	"xml[]": "concat(array_dims(%s), cardinality(%[1]s), ARRAY(SELECT " + buildXMLText("pgfanout_element") + " FROM unnest(%[1]s) pgfanout_element))",
+	"xml[]":     "concat(array_dims(%s), cardinality(%[1]s), ARRAY(SELECT " + buildXMLText("pgfanout_element") + " FROM unnest(%[1]s) pgfanout_element))",
+	"tsquery":   "concat(%s, " + buildTsqueryStructure("%[1]s") + ")",
+	"tsquery[]": "concat(%s, ARRAY(SELECT " + buildTsqueryStructure("pgfanout_element") + " FROM unnest(%[1]s) pgfanout_element))",
+}
+
+// buildTsqueryStructure returns the ASCII bytes of the send format, in hexadecimal.
+func buildTsqueryStructure(value string) string {
+	return "regexp_replace(encode(tsquerysend(" + value + `), 'hex'), '([0-7].)|[89a-f].', '\1', 'g')`
 }
 
 // buildXMLText returns the text of an xml value. xml_out would omit a leading newline.
@@ -44,12 +52,13 @@ func (c *comparison) hasInexactText(index int) bool {
 
 // addExactValue sets the elements of side.exactValues and side.sentColumns that a column needs.
 func (c *comparison) addExactValue(ctx context.Context, index int) error {
+	c.addSortedValue(index)
 	column, baseType := c.table.Columns[index], c.publisherSide.columns[index].BaseType
 	isInexact := slices.ContainsFunc([]pg.OID{datum.XMLOID, datum.TsqueryOID, datum.JSONPathOID}, func(oid pg.OID) bool { return datum.ContainsType(column.Type, oid) })
 	if !isInexact || baseType == "xml" || baseType != c.subscriberSide.columns[index].BaseType || datum.CheckSupported(column.Type) != nil {
 		return nil
 	}
-	if format, hasFormat := exactValueFormats[baseType]; hasFormat {
+	if format, hasFormat := exactValueFormats[baseType]; hasFormat && sqlconn.GetTranscodedEncoding(c.subscriber) == "" {
 		c.publisherSide.exactValues[index] = fmt.Sprintf(format, pg.QuoteIdentifier(column.Name))
 		c.subscriberSide.exactValues[index] = c.publisherSide.exactValues[index]
 	} else if format, hasFormat := exactTextFormats[baseType]; hasFormat {

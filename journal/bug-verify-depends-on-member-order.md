@@ -1,0 +1,13 @@
+# `verify` reported equal documents as different across encodings
+
+**Found by.** A model, while it tested the conversion of encodings.
+
+**Symptom.** From LATIN1 to UTF8, `verify` reported a row with the `jsonb` value `{"größe": 1, "farben": 2}` as different, although the subscriber had that value.
+
+**Cause.** It compared texts. A server sorts the members of `jsonb`, `hstore` and `tsvector` by their bytes in its own encoding, the first two by length first.
+
+**Fix.** If the encodings differ, it hashes the members in the order of the publisher's encoding, also inside arrays and composite values.
+
+**Test.** `verify ignores the order of members that depends on the encoding` in `testbed/compat/testdata/encodings.txt`.
+
+**Cost.** Between two encodings, a recursive query for each such value; this was not measured. Such a value in a key, or in a subscriber's column of another type, is still compared by its text.
