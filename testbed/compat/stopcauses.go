@@ -92,13 +92,19 @@ func (t *stoppedTable) hasDepartedWithValues() bool {
 	return index >= 0 && t.findStatement(departurePattern, index, 0) >= 0
 }
 
-// findColumnRetirement returns the index of the first statement that can retire a column, or -1.
+// findColumnRetirement returns the index of the first statement that can retire a column, or -1. For a column that
+// changes while its table is outside the slice, that is the table's departure.
 func (t *stoppedTable) findColumnRetirement() int {
 	pattern := "DROP COLUMN"
 	if t.subscriberIndex == filteredIndex {
 		pattern += "|" + columnListPattern
 	}
-	return t.findStatement(pattern, 0, 1)
+	index := t.findStatement(pattern, 0, 1)
+	if departureIndex := t.findStatement(departurePattern, 0, 1); departureIndex >= 0 && (index < 0 || index > departureIndex) &&
+		t.findStatement(`RENAME "|DROP COLUMN`, departureIndex, 1) >= 0 {
+		return departureIndex
+	}
+	return index
 }
 
 // findStatement returns the index of the table's first statement from minIndex and minPhase on that matches pattern, or -1.
