@@ -44,3 +44,9 @@ descriptors for decoding. The script's peak fell to 396 MiB.
 
 **Open.** Memory still grows with the number of columns: `wide_unpublished_tables_exceed_relay_memory`. The schema state has a descriptor of every table, because
 any can be published by the next commit, and readers of the log must then know it without the mirror. A bound needs a log format in which an unpublished table has none.
+
+**A further attempt failed.** A heap profile of that script (4.5 million columns) had 577 MiB live, of which 350 MiB were attribute rows that a load packed only at its end.
+They are now packed as they are read, and the process's peak is 566 MiB, still above the bound. What remains all grows with the catalog: descriptors (145 MiB), packed rows
+and pages (100 MiB), and the buffers of a checkpoint (180 MiB). Allocating the checkpoint once left the peak at 569 MiB, and was removed. That build needed 1,153 MiB for half
+as many columns with long names (`VARIANT=long_names`). A bound therefore also needs the mirror on disk, and a checkpoint and a segment's first block that are read and written in parts.
+Sharing equal column lists would let the script pass without bounding anything, and was not built.

@@ -147,6 +147,9 @@ func (s store) readGroups(reader *codec.Reader, version int) {
 			}
 			s.putRow(rowKey{group, stored.member}, stored.row)
 		}
+		if group.catalog == pgAttribute {
+			s.packAttributes(group.oid)
+		}
 	}
 }
 

@@ -74,3 +74,24 @@ func (s store) getItems(group groupKey) []item {
 	}
 	return items
 }
+
+// attributePacker fills a store with rows in any order, and packs their attributes at intervals.
+type attributePacker struct {
+	rows     store
+	unpacked map[pg.OID]bool
+	rowCount int
+}
+
+func (p *attributePacker) putRow(key rowKey, value row) {
+	const packingInterval = 1 << 16
+	if p.rows.putRow(key, value); key.group.catalog != pgAttribute {
+		return
+	}
+	p.unpacked[key.group.oid] = true
+	if p.rowCount++; p.rowCount%packingInterval == 0 {
+		for class := range p.unpacked {
+			p.rows.packAttributes(class)
+		}
+		clear(p.unpacked)
+	}
+}

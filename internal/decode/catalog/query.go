@@ -91,6 +91,7 @@ func queryRows(ctx context.Context, conn *pgconn.PgConn, id catalogID, majorVers
 		sql += " WHERE attnum > 0"
 	}
 	result := conn.ExecParams(ctx, sql, nil, nil, nil, []int16{pgx.BinaryFormatCode})
+	packer := attributePacker{rows: rows, unpacked: map[pg.OID]bool{}}
 	for result.NextRow() {
 		var values fields
 		for index, sent := range result.Values() {
@@ -98,7 +99,7 @@ func queryRows(ctx context.Context, conn *pgconn.PgConn, id catalogID, majorVers
 		}
 		joined := values.join(id)
 		for _, key := range values.listKeys(id) {
-			rows.putRow(key, joined)
+			packer.putRow(key, joined)
 		}
 	}
 	_, err := result.Close()
