@@ -19,6 +19,17 @@ type enum struct {
 const enumsSQL = `SELECT format_type(oid, NULL), ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)
 	FROM pg_type t WHERE typtype = 'e'`
 
+// container is a composite, range or multirange type.
+type container struct {
+	Name      string
+	PartTypes []string
+}
+
+const containersSQL = `SELECT format_type(container, NULL), array_agg(format_type(part, NULL) ORDER BY number) FROM (
+		SELECT reltype, atttypid, attnum FROM pg_class JOIN pg_attribute ON attrelid = oid WHERE relkind = 'c' AND NOT attisdropped
+		UNION ALL SELECT rngtypid, rngsubtype, 0 FROM pg_range UNION ALL SELECT rngmultitypid, rngtypid, 0 FROM pg_range) parts (container, part, number)
+	GROUP BY container`
+
 // collationsSQL returns a requirement for each nondeterministic collation. Those change equality, and so uniqueness.
 // The column for the locale depends on the version.
 const collationsSQL = `SELECT 0::oid, '', 'collation ' || oid::regcollation, collnamespace::regnamespace::text,
@@ -119,10 +130,15 @@ func (c *catalog) findDefiningTable(child *table, columnName string) *table {
 	return child
 }
 
-// compareTypeDefinition compares a column's type, if it is an enum or a domain, once.
+// compareTypeDefinition compares each enum and domain of a column's type, once.
 func (c *comparison) compareTypeDefinition(sqlType string) {
 	name := strings.TrimSuffix(sqlType, "[]")
 	c.compareDomain(name)
+	for _, part := range c.publisher.partTypes[name] {
+		if actualParts, exists := c.subscriber.partTypes[name]; !exists || slices.Contains(actualParts, part) {
+			c.compareTypeDefinition(part)
+		}
+	}
 	expected, actual := c.publisher.enums[name], c.subscriber.enums[name]
 	if expected == nil || actual == nil { // the script creates a missing one with its labels
 		return
