@@ -13,7 +13,10 @@ type changes, and `verify --schema` reports its type.
 **A second bug.** The test for the remaining stop showed that a conversion to such a domain did give the table to that role. The rewrite had removed the rows
 before the check for an empty table. A table that awaits the rows of a rewrite or a copy no longer counts as empty.
 
-**Test.** The last three scenarios of `ddl_code.txt`. Two scenarios expected the stop at `ADD COLUMN`; they now expect it at a conversion, and so show the second bug.
+**Fault of the first fix.** A later child had the domain, and so could not be attached to a parent with the base type. An independent test of columns, by a model, found that
+(`base_type_column_blocks_new_child`). The conversion of a child's domain to its base type now counts as lossless.
+
+**Test.** The last four scenarios of `ddl_code.txt`. Two scenarios expected the stop at `ADD COLUMN`; they now expect it at a conversion, and so show the second bug.
 
 **Cost.** The subscriber's domain does not restrict that column.
 

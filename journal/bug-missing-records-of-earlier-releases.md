@@ -27,6 +27,9 @@ continues only if its own expression has that hash, and otherwise needs the conf
 **Rejected.** The digest of the node tree contains OIDs, so it would have stopped every column that calls a user-defined function. A confirmation without any comparison
 would have stopped all.
 
+**Fault of the first fix.** The text of a `timestamptz` constant depended on each server's time zone, as an independent test of columns, by a model, found
+(`resync_stops_at_equal_expression_in_other_time_zone`). Both now print it in UTC.
+
 **Test.** The last three scenarios of `earlier_records.txt`.
 
 **Cost.** One query of the publisher for each copied table with such a column, and a field in the plan. An expression that differs on purpose needs one confirmation.

@@ -154,6 +154,13 @@ func CanReproduceKey(ctx context.Context, conn *pgx.Conn, parent *schema.Parent)
 // columnTypeSQL is the type and the collation of a pg_attribute row, as SQL.
 const columnTypeSQL = "format_type(atttypid, atttypmod) || coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '')"
 
+// baseTypesSQL selects the type and the modifier of the column c, and those that it has without its domains. The owner
+// of a domain can define a cast for its array, which then has no base type.
+const baseTypesSQL = `WITH RECURSIVE base (type_oid, modifier) AS (SELECT c.atttypid, c.atttypmod UNION ALL
+	SELECT CASE WHEN d.oid = type_oid THEN d.typbasetype ELSE (SELECT typarray FROM pg_type WHERE oid = d.typbasetype) END, d.typtypmod
+	FROM base, LATERAL (SELECT * FROM pg_type WHERE typtype = 'd' AND NOT EXISTS (SELECT FROM pg_cast WHERE castsource = type_oid)
+		AND oid = (SELECT CASE typtype WHEN 'd' THEN oid ELSE typelem END FROM pg_type WHERE oid = type_oid) OFFSET 0) d) TABLE base`
+
 // alignmentSQL selects the statements that give the tables $1 and $2 the same columns, and $1 the constraints of $2.
 const alignmentSQL = `
 WITH columns AS (
@@ -166,7 +173,7 @@ SELECT statement, is_lossy FROM (
 	SELECT step, p.attnum, statement, is_lossy
 	FROM (SELECT * FROM columns WHERE attrelid = $1) c FULL JOIN (SELECT * FROM columns WHERE attrelid = $2) p USING (attname), LATERAL (VALUES
 		(1, c.type_sql <> p.type_sql, format('ALTER TABLE %s ALTER COLUMN %I TYPE %s', $1::regclass, attname, p.type_sql),
-			(c.atttypid, c.atttypmod) <> (p.atttypid, p.atttypmod) AND NOT (p.atttypmod < 0 AND (p.atttypid = c.atttypid
+			(p.atttypid, p.atttypmod) NOT IN (` + baseTypesSQL + `) AND NOT (p.atttypmod < 0 AND (p.atttypid = c.atttypid
 				OR p.atttypid IN ('text'::regtype, 'varchar'::regtype) AND c.atttypid IN ('text'::regtype, 'varchar'::regtype, 'uuid'::regtype)
 				OR p.atttypid IN ('int4'::regtype, 'int8'::regtype, 'numeric'::regtype) AND c.atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype)))),
 		(2, c.attnum IS NULL, format('ALTER TABLE %s ADD COLUMN %I %s%s', $1::regclass, attname, p.type_sql, p.value_sql), false),

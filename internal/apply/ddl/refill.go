@@ -142,10 +142,16 @@ func isConverted(change *schema.TableChange, after schema.Column) bool {
 	return slices.Contains(change.Rewrite.ConvertedColumns, after.Number) || hasChangedType(change, after)
 }
 
-// hasComputedKey reports whether only a USING clause for a column of key can have caused a rewrite.
+// hasComputedKey reports whether only a USING clause for an integer column of key can have caused a rewrite. Its purpose is then to
+// renumber rows, whereas one for another type usually normalizes the values, and may change none.
 func hasComputedKey(change *schema.TableChange, key []schema.Column) bool {
-	return len(change.Rewrite.ConvertedColumns) > 0 && !slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool {
-		return change.IsColumnNew(after.Number) || hasChangedType(change, after) || isConverted(change, after) && !slices.Contains(key, after)
+	if len(change.Rewrite.ConvertedColumns) == 0 || change.Before == nil || change.Before.Definition == nil || change.After.Definition == nil ||
+		!slices.Equal(change.Before.Definition.GeneratedColumns, change.After.Definition.GeneratedColumns) {
+		return false
+	}
+	return !slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool {
+		isIntegerKey := slices.Contains(key, after) && slices.Contains(integerTypes, after.Type.Name)
+		return change.IsColumnNew(after.Number) || hasChangedType(change, after) || isConverted(change, after) && !isIntegerKey
 	})
 }
 
