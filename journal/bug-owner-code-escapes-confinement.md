@@ -18,3 +18,6 @@ The search remains where no executor is possible: under `FORCE ROW LEVEL SECURIT
 the server loads a domain's constraints, and calls their immutable functions, when the statement starts, and the owner can drop the constraint before a later check.
 No lock that a role can take delays `ALTER DOMAIN`. The statement needs a role that bypasses the policies but is otherwise the owner, and the applier creates no roles.
 What remains is to refuse every such table with a domain, array or composite type of a less privileged role, which would stop subscriptions that have no code.
+
+Three more designs were rejected without being built. A view of the applier would let the executor bypass the policies, but would block the owner's DDL. A permissive policy for the
+applier's sessions does not override restrictive ones. Converting each value in the executor misses the domains of unpublished columns and of constraints.
