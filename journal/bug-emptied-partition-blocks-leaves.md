@@ -9,11 +9,13 @@ without repair SQL, or with "its range overlaps".
 or in a successor. No change of the switch names it as a former partition.
 
 **Fix.** A parent that enters the slice detaches such partitions if it has a default partition or lacks a listed one. Kept partitions stay. If the rows have
-subscriber-only values, the subscription stops with the detachment as repair SQL.
+subscriber-only values, the subscription stops with the detachment as repair SQL. If a foreign key references them, it stops and names that cause; the first version
+deferred the detachment until after the copy (`trees/referenced_emptied_partition_blocks_switch_to_leaves`).
 
 **Rejected.** Treating the history as unknown, as a `resync` does. That also detaches a partition whose range only the subscriber uses, and hides subscriber-only values.
 
 **Test.** `testbed/compat/testdata/entering_partitions.txt`.
 
 **Cost.** With `schema_changes = "none"`, or an applier that does not own the parent, such a switch stops with repair SQL even if the partition is still empty.
-Rows that the subscriber has inserted into the partition leave the parent with it.
+Rows that the subscriber has inserted into the partition leave the parent with it (`trees/switch_to_leaves_detaches_loaded_partition`, open). No record tells them from the stream's, and one would
+cost a statement in each transaction on a root with an emptied partition.

@@ -11,6 +11,11 @@
 The applier detaches it at the first transaction and retires it at the second. It used to drop the inherited foreign keys only of a table that was already retired,
 so the change now marks a former partition that is about to leave the slice. `verify --schema` and `--create-tables` use the same view, or they would attach it again.
 
+**Regressions** of the first version, from an independent test of this fix, by a model. Only the first transaction listed the partition, so a subscriber that had not applied it kept the rows
+even after `FINALIZE`, or the foreign keys (`trees/pending_detach_leaf_stays_after_finalize`, `trees/schema_script_attaches_detaching_partition`, `trees/resync_during_pending_detach_keeps_foreign_key`).
+Every state of the parent now lists it, and so does the second transaction. The early detach also removed the inherited replica triggers before the last rows
+(`trees/concurrent_detach_skips_parent_trigger`). A partition with such triggers therefore stays attached until the second transaction; `verify` reports it meanwhile.
+
 **Rejected.** Adding the partition to the publications of the view, which verdicts and the history of a slice compare with those of the log.
 
 **Test.** Five scenarios from "pending detach removes a leaf from its parent" on, in `testbed/compat/testdata/unfinished_detach.txt`.

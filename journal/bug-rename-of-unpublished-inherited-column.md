@@ -10,4 +10,4 @@
 
 **Test.** `testbed/compat/testdata/inherited_columns.txt`.
 
-**Cost.** None. The stop remains if the child has published the column earlier, or the transaction also adds, drops or converts a column.
+**Cost.** None. The stop remains if the child has published the column earlier (`trees/rename_stops_at_child_with_narrowed_column_list`, open), or the transaction also adds, drops or converts a column.

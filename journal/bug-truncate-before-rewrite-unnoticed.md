@@ -9,6 +9,8 @@
 **Fix.** The checks store the number of rows in the first and last 32 blocks of each leaf, with the server's count of its deletes. A new file is a loss if it has less than half
 of the rows that later deletes leave, and none that is as old as the record. The record is void after a reset of the statistics, and for a minute after the stream has deleted a row.
 
+With `track_counts = off` nothing is counted; the first version then rewrote its record in every check (`columns/idle_applier_rewrites_row_counts`).
+
 **Rejected.** The statistics alone: `n_live_tup + n_tup_del` should fall only at a `TRUNCATE` or a vacuum, but the earlier attempt has shown that an INSERT of the same session can hide that.
 An exact comparison of the counts: a session reports its deletes late, so a local DELETE and a rewrite would stop the subscription.
 

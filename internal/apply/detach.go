@@ -27,7 +27,7 @@ func (e tableDetacher) tryDetach(child *ddl.Table) (isDetached bool, err error) 
 	if err = e.runSQL(child.GetDetachSQL(), codeForeignKeyViolation); err != nil || len(e.executedStatements) == executedCount {
 		return false, err
 	}
-	if child.Ownership.State != store.ObjectRetired && !e.schema.isLeavingSlice(child.Name) {
+	if child.Ownership.State != store.ObjectRetired && !e.schema.isHiddenPartition(child.Name) {
 		return true, nil
 	}
 	return true, e.runRequired(func(g *ddl.Generator) { g.DropInheritedForeignKeys(child) })

@@ -60,7 +60,12 @@ func (e partitionEditor) detachRemovedMember(parent *parentTable, table *ddl.Tab
 			"the subscriber-only columns %s when they are copied to another partition; the detached table keeps those", table.Name, ddl.JoinIdentifiers(names)).
 			WithTable(member.Name), member)
 	}
-	return e.detachFormerPartition(member, false)
+	// The rows of the entry may already need the range, so the statement cannot follow them.
+	if err = e.detachFormerPartition(member, false); err != nil || !slices.Contains(e.schema.referencedPartitions, oid) {
+		return err
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the publisher has removed it from %s, and a foreign key of the subscriber references rows that must be copied to "+
+		"another partition; drop that key until the copy has ended", table.Name).WithTable(member.Name)
 }
 
 // isRestrictiveSQL selects whether the partition $1 is beside a default partition, and can reject a row that its parent accepts.

@@ -222,7 +222,7 @@ func (e partitionEditor) claimMovedMembers(parent *parentTable, table *ddl.Table
 	members, err := e.readPartitions(moved)
 	for _, partition := range moved {
 		member := members[partition.Name]
-		if err != nil || member == nil || member.IsReplicated || !member.IsPartitionOf(table) {
+		if err != nil || partition.IsHidden || member == nil || member.IsReplicated || !member.IsPartitionOf(table) {
 			continue
 		}
 		if e.schema.parents[partition.OID] != nil {
@@ -268,6 +268,7 @@ func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.
 		isFormer := slices.ContainsFunc(parent.change.Parent.FormerPartitions, func(former schema.Partition) bool {
 			return former.OID == ownership.PublisherOID || ownership.PublisherOID == 0 && former.Name == name
 		})
+		isOwned = isOwned || e.schema.isHiddenPartition(name) && e.isHandedOver(name)
 		return !isOwned || !isFormer && (!isHistoryUnknown || !descendant.IsDirect || e.schema.isListedPartition(name))
 	})
 	if len(names) == 0 {
@@ -278,7 +279,7 @@ func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.
 	for index := 0; err == nil && index < len(names); index++ {
 		partition, isListed := listed[names[index]]
 		if child := children[names[index]]; isListed && !partition.HasNewBound { // it returns to the slice or to its parent, most often with the same bound
-			if partition.IsReattached {
+			if partition.IsReattached || !parent.change.Parent.IsPublished {
 				e.schema.detachedNames = append(e.schema.detachedNames, child.Name)
 			}
 			err = e.runSQL(child.GetDetachSQL(), sqlconn.CodeInsufficientPrivilege, codeForeignKeyViolation)
@@ -310,6 +311,12 @@ func (e partitionEditor) leaveFormerParent(change *schema.TableChange, table *dd
 
 // detachFormerPartition leaves child attached if mayBeKept is set and the subscription does not follow its deletes.
 func (e partitionEditor) detachFormerPartition(child *ddl.Table, mayBeKept bool) error {
+	// The rows that a hidden partition still receives must fire the triggers that it inherits.
+	if e.schema.isHiddenPartition(child.Name) {
+		if hasTriggers, err := e.hasReplicaTriggers(child); hasTriggers || err != nil {
+			return err
+		}
+	}
 	hasGuard, err := e.hasGuardedTable(child)
 	if err != nil {
 		return err
@@ -356,10 +363,10 @@ func (s *schemaState) isListedPartition(name schema.TableName) bool {
 	return false
 }
 
-// isLeavingSlice reports whether any parent has a former partition of that name with IsLeavingSlice.
-func (s *schemaState) isLeavingSlice(name schema.TableName) bool {
+// isHiddenPartition reports whether any parent has a former partition of that name with IsHidden.
+func (s *schemaState) isHiddenPartition(name schema.TableName) bool {
 	for _, parent := range s.parents {
-		if slices.ContainsFunc(parent.change.Parent.FormerPartitions, func(former schema.Partition) bool { return former.IsLeavingSlice && former.Name == name }) {
+		if slices.ContainsFunc(parent.change.Parent.FormerPartitions, func(former schema.Partition) bool { return former.IsHidden && former.Name == name }) {
 			return true
 		}
 	}

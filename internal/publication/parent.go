@@ -17,6 +17,7 @@ type parentTable struct {
 	isPublished        bool
 	hasStoredGenerated bool                       // a publication that contains it publishes stored generated columns
 	children           map[pg.OID]schema.Relation // the targets and parents that are its direct partitions
+	hiddenChildren     map[pg.OID]schema.Relation // those with IsHidden, which children lacks
 	// bounds caches the results of parseBound for the next version of the parent.
 	bounds map[pg.OID]schema.PartitionValues
 }
@@ -62,10 +63,12 @@ func resolveParents(state *schema.State, publications []*schema.Publication) map
 				parents[ancestor.Table.OID] = &parentTable{
 					relation: ancestor, rootOID: ancestors[len(ancestors)-1].Table.OID,
 					isPublished: containsRelation(publications, ancestors[level:]), children: map[pg.OID]schema.Relation{},
-					hasStoredGenerated: containsRelation(withGenerated, ancestors[level:]),
+					hasStoredGenerated: containsRelation(withGenerated, ancestors[level:]), hiddenChildren: map[pg.OID]schema.Relation{},
 				}
 			}
-			if level > 0 && !ancestors[level-1].IsHidden {
+			if level > 0 && ancestors[level-1].IsHidden {
+				parents[ancestor.Table.OID].hiddenChildren[ancestors[level-1].Table.OID] = ancestors[level-1]
+			} else if level > 0 {
 				parents[ancestor.Table.OID].children[ancestors[level-1].Table.OID] = ancestors[level-1]
 			}
 			if !parents[ancestor.Table.OID].isPublished {
@@ -106,6 +109,7 @@ func (p *parentTable) hasLeaf(parents map[pg.OID]*parentTable) bool {
 // hasSameState reports whether earlier, which may be nil, has the same definition, partitions and bounds.
 func (p *parentTable) hasSameState(earlier *parentTable) bool {
 	return earlier != nil && earlier.relation.GetVisibleParent() == p.relation.GetVisibleParent() && maps.EqualFunc(p.children, earlier.children, hasSameBound) &&
+		maps.EqualFunc(p.hiddenChildren, earlier.hiddenChildren, hasSameBound) &&
 		!(&schema.TableChange{Before: earlier.describe(), After: p.describe()}).HasEffect()
 }
 
@@ -142,6 +146,9 @@ func describeTrees(database *schema.Database, parents, earlierParents map[pg.OID
 				}
 				change.IsFullyPublished = change.IsFullyPublished && (target == nil || target.IsFullyPublished)
 				change.Partitions = append(change.Partitions, partition)
+			}
+			for _, oid := range slices.Sorted(maps.Keys(parent.hiddenChildren)) {
+				described.FormerPartitions = append(described.FormerPartitions, schema.Partition{OID: oid, Name: parent.hiddenChildren[oid].Table.Name, IsHidden: true})
 			}
 			changes = append(changes, change)
 		}
@@ -267,26 +274,26 @@ func (d *changeDescriber) describeParentChanges(effect transition) []schema.Tabl
 			change.Partitions[position].HasNewBound = wasChild && !hasSameBound(child, later.children[partition.OID])
 			change.Partitions[position].IsReattached = wasChild && slices.Contains(d.details.change.Reattached, partition.OID)
 		}
+		// A subscriber may not have followed the first transaction of DETACH CONCURRENTLY.
+		if earlier != nil && len(earlier.hiddenChildren) > 0 {
+			earlierChildren = maps.Clone(earlierChildren)
+			maps.Copy(earlierChildren, earlier.hiddenChildren)
+		}
 		hasDefault := slices.ContainsFunc(change.Partitions, func(partition schema.Partition) bool { return partition.Values.IsDefault })
 		for _, childOID := range slices.Sorted(maps.Keys(earlierChildren)) {
 			child := d.state.Relations.Get(childOID)
 			isInSlice := d.slice.byOID[childOID] != nil || d.slice.parents[childOID] != nil
 			hasUnlistedBound := later.children[childOID].Table == nil && !hasSameBound(earlierChildren[childOID], child)
 			// A subscriber does not learn when the default partition gets the range of one outside the slice.
-			if child.GetVisibleParent() == oid && !hasUnlistedBound && (isInSlice || !hasDefault) {
+			if later.hiddenChildren[childOID].Table != nil || child.GetVisibleParent() == oid && !hasUnlistedBound && (isInSlice || !hasDefault) {
 				continue
 			}
 			if !isInSlice { // its new name is outside the slice too
 				child.Table = nil
 			}
 			change.Parent.FormerPartitions = append(change.Parent.FormerPartitions,
-				schema.Partition{OID: childOID, Name: cmp.Or(child.Table, earlierChildren[childOID].Table).Name, IsLeavingSlice: child.IsHidden && !d.isPublishedWithoutParent(childOID)})
+				schema.Partition{OID: childOID, Name: cmp.Or(child.Table, earlierChildren[childOID].Table).Name})
 		}
 	}
 	return changes
-}
-
-func (d *changeDescriber) isPublishedWithoutParent(oid pg.OID) bool {
-	selected, _ := selectPublications(d.state, d.publications)
-	return containsRelation(selected, []schema.Relation{d.state.Relations.Get(oid)})
 }

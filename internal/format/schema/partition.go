@@ -17,9 +17,9 @@ type Partition struct {
 	HasNewBound bool
 	// IsReattached reports, in the change of a parent, that its bound was not in force for a part of the transaction.
 	IsReattached bool
-	// IsLeavingSlice reports, for a former partition, that it receives changes only until DETACH CONCURRENTLY ends.
-	IsLeavingSlice bool
-	Bound          *Bound // as in Removal, for a partition whose rows are published by an ancestor
+	// IsHidden reports, for a former partition, that it is in DetachStageHidden. Every state of its parent then lists it.
+	IsHidden bool
+	Bound    *Bound // as in Removal, for a partition whose rows are published by an ancestor
 }
 
 // Parent describes a partitioned table whose partitions are published under their own names.
@@ -67,7 +67,7 @@ func appendPartition(dst []byte, partition Partition) []byte {
 	dst = codec.AppendInteger(dst, partition.OID)
 	dst = AppendTableName(AppendTableName(AppendTableName(dst, partition.Name), partition.FormerName), partition.Parent)
 	dst = appendPartitionValues(codec.AppendList(dst, partition.KeyColumns, codec.AppendBytes), partition.Values)
-	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, partition.HasNewBound), partition.IsReattached), partition.IsLeavingSlice)
+	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, partition.HasNewBound), partition.IsReattached), partition.IsHidden)
 	return appendOptional(dst, partition.Bound, AppendBound)
 }
 
@@ -75,7 +75,7 @@ func readPartition(r *codec.Reader) Partition {
 	return Partition{
 		OID: codec.ReadInteger[pg.OID](r), Name: ReadTableName(r), FormerName: ReadTableName(r), Parent: ReadTableName(r),
 		KeyColumns: codec.ReadList(r, (*codec.Reader).ReadString), Values: readPartitionValues(r), HasNewBound: r.ReadBool(), IsReattached: r.ReadBool(),
-		IsLeavingSlice: r.ReadBool(), Bound: readOptional(r, ReadBound),
+		IsHidden: r.ReadBool(), Bound: readOptional(r, ReadBound),
 	}
 }
 

@@ -38,6 +38,7 @@ DECLARE
     sampled_count bigint;
     expected_count bigint;
 BEGIN
+    IF pgfanout.get_statistics_reset_time() IS NULL THEN RETURN; END IF;
     FOR leaf IN WITH leaves AS (SELECT leaf_oid, file_node, c AS counted FROM pgfanout.table_files LEFT JOIN pgfanout.row_counts c USING (subscription_id, leaf_oid)
             WHERE subscription_id = id AND has_rows AND NOT is_truncated)
         (SELECT * FROM leaves WHERE counted IS NULL ORDER BY random() LIMIT 16) UNION ALL (SELECT * FROM leaves WHERE (counted).leaf_oid IS NOT NULL ORDER BY random() LIMIT 2)
