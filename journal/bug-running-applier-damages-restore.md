@@ -1,13 +1,15 @@
-# `running_applier_damages_restore` (open)
+# An applier wrote into the empty database that it refused
 
-**Found by:** An independent test of operating procedures, by a model.
+**Found by** an independent test of the operator's procedures, by a model.
 
-**Trigger:** a subscriber's server is replaced with an empty one while its applier retries. psql then restores a dump that was taken while a transaction was prepared. CONTROL=1 stops the applier first.
+**Symptom.** A restore into a replaced server had 235 errors, and its prepared transaction then counted as ended manually.
 
-**Symptom:** the applier has created the schema pgfanout in the database that it refuses, so the restore has errors, and would fail with --single-transaction. The subscription then has the conflict "the prepared transaction was committed or rolled back manually".
+**Cause.** The applier created its store before a relay had refused its lack of a position.
 
-**Cause:** the applier migrates and writes unlogged_markers before the relay has accepted its lack of a position. The dump's markers are rejected as duplicates, so isRestoredSQL (store/crash.go) is false.
+**Fix.** Without a store, it first reads the slot's status. Unless that awaits a copy, it sends the stream request, and writes only if that is admitted.
 
-**Fix:** None yet.
+**Rejected.** Always sending the request first, which creates a slot for a subscriber whose store cannot be created. Deciding from the status alone, after which the relay would not show `lost`. Neither was built.
 
-**Test:** `testbed/bugs/procedures/running_applier_damages_restore.sh`, which is expected to fail.
+**Test.** `procedures/running_applier_damages_restore.sh`, which now also counts the restore's errors.
+
+**Cost.** A first applier needs a relay before it creates its schema, so it reports a missing privilege only then.

@@ -114,6 +114,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 	untriedRelayCount := 0 // since the last refusal of a relay
 	for {
 		start := time.Now()
+		a.subscription, _ = reloadSubscription(a.config.Path, a.subscription)
 		err := a.runSession(ctx)
 		if ctx.Err() != nil {
 			return nil

@@ -22,6 +22,8 @@ type directApplier struct {
 	acquireIdleWriter func() (*target.Writer, error)
 	lockWatcher       *lockWatcher
 	newWriter         func(order.Entry) *entryWriter
+	// requireCurrentSettings is that of the applier.
+	requireCurrentSettings func() error
 
 	current *entryWriter
 	hasDDL  bool // the current entry changes the schema or truncates
@@ -120,13 +122,19 @@ func (d *directApplier) writeMessages(w *entryWriter, current order.Entry) (err 
 		err = d.beginTransaction(w, current.IsInDoubt)
 	}
 	d.buffered.clearChanges()
-	hasSchemaChange := false
+	hasSchemaChange, hasCheckedSettings := false, false
 	for err == nil {
 		var message entry.Message
 		if message, err = d.stream.ReadMessage(); err != nil || message.GetKind() == entry.MessageEnd {
 			break
 		}
 		d.hasDDL = d.hasDDL || message.GetKind() == entry.MessageSchemaChange || message.GetKind() == entry.MessageTruncate
+		if (d.hasDDL || current.Header.Kind == entry.Copy) && !hasCheckedSettings {
+			hasCheckedSettings = true
+			if err = d.requireCurrentSettings(); err != nil {
+				break
+			}
+		}
 		if message.GetKind() == entry.MessageSchemaChange && current.HasTransaction {
 			hasSchemaChange = true
 			w.writer.OmitGuards()

@@ -154,7 +154,7 @@ func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (*recoveredStat
 	if _, err := conn.Exec(ctx, sqlconn.FormatEventTriggerSuppression(false)); err != nil {
 		return nil, err
 	}
-	subscriberStore, err := openStore(ctx, conn, s.subscription)
+	subscriberStore, err := s.openAdmittedStore(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
@@ -260,7 +260,7 @@ func (s *session) startParts(info *protocol.StreamInfo, recovered *recoveredStat
 	messages.admitBuffer = follower.probeCycle
 	s.buffer = buffer
 
-	direct := &directApplier{entryBuffer: buffer, acquireIdleWriter: executor.acquireIdleWriter, lockWatcher: lockWatcher}
+	direct := &directApplier{entryBuffer: buffer, acquireIdleWriter: executor.acquireIdleWriter, lockWatcher: lockWatcher, requireCurrentSettings: s.requireCurrentSettings}
 	speculator := &speculator{connector: connector, relay: s.relay, progress: s.progress, logger: s.logger, endSession: s.group.cancel}
 	if !sqlconn.IsPooled(s.control.store.Conn.PgConn()) && limits.MaxWorkerCount > minWriterCount {
 		s.group.tasks.Go(speculator.followPreviews)

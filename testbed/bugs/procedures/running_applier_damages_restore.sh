@@ -20,7 +20,7 @@ start_server restored "$SUBSCRIBER_PORT"
 has_applier_exited() { ! kill -0 "$APPLIER_PID" 2>/dev/null; }
 wait_until 20 has_applier_exited || stop_applier
 "$PG_BIN/psql" -X -q "$(format_dsn "$SUBSCRIBER_PORT")" <dump.sql >/dev/null 2>restore.log
-echo "errors of the restore: $(grep -c ERROR restore.log)"
+grep -q ERROR restore.log && record_fault "errors of the restore: $(grep -c ERROR restore.log)"
 query_publisher "COMMIT PREPARED 'g'"
 start_applier
 wait_until 12 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM parcel" 2 || record_fault "$(print_status)"

@@ -1,0 +1,57 @@
+package apply
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/protocol"
+)
+
+// openAdmittedStore is openStore that creates a store only after admitNewSubscriber.
+func (s *session) openAdmittedStore(ctx context.Context, conn *pgx.Conn) (*store.Store, error) {
+	if err := CheckDownstreamSlots(ctx, conn, s.subscription); err != nil {
+		return nil, err
+	}
+	found, err := store.Find(ctx, conn, s.subscription.Name)
+	if err == nil && found == nil {
+		err = s.admitNewSubscriber(ctx, conn)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return store.Open(ctx, conn, s.subscription.Name)
+}
+
+// admitNewSubscriber returns the relay's refusal of a database that has no store. Such a database must stay unchanged,
+// because it may be the wrong one, or about to receive a dump that has the schema pgfanout.
+func (s *session) admitNewSubscriber(ctx context.Context, conn *pgx.Conn) error {
+	client := s.relay.getClient()
+	// A stream request would create the slot, which must not retain log for a subscriber whose store cannot be created.
+	awaitsCopy := func(slot protocol.SlotStatus) bool {
+		return slot.Name == s.subscription.Name && slot.ConfirmedLSN == 0 && slot.LostReason == ""
+	}
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		s.hasRelayFailed.Store(true)
+		return err
+	}
+	if status.Relay.State == protocol.RelayStreaming && slices.ContainsFunc(status.Slots, awaitsCopy) {
+		return nil
+	}
+	// The refusal would end an applier that only has to wait for the successor of a former primary.
+	if err = s.subscriberTimeline.checkConnection(ctx, conn); err != nil {
+		return err
+	}
+	s.progress.startSession(&order.State{}, nil)
+	stream, err := client.OpenStream(ctx, newStreamRequest(s.subscription, &order.State{}, order.Request{}, s.progress.getSessionID()))
+	if err != nil {
+		s.hasRelayFailed.Store(true)
+		return err
+	}
+	stream.Close()
+	return nil
+}
