@@ -21,6 +21,9 @@ const (
 	publisherPollInterval = 2 * time.Second
 	// publisherTimeout exceeds the time for which a connection waits for a silent host of the DSN.
 	publisherTimeout = 3 * time.Second
+	// unstoredLossTimeout is the time for which a wait outlasts a loss that can end without a resync. A relay reports
+	// its refusal of a wrong database until it has admitted the next applier, which may just have been started.
+	unstoredLossTimeout = 5 * time.Second
 )
 
 // WaitError reports a subscription that has not applied an LSN.
@@ -102,7 +105,7 @@ func (c *Collector) waitForPosition(ctx context.Context, lsn *pg.LSN, readPublis
 	if c.firstWaitTime.IsZero() {
 		c.firstWaitTime = time.Now()
 	}
-	for {
+	for startTime := time.Now(); ; {
 		c.pollPublisher(ctx, readPublisher)
 		// A request that ctx cancelled would misreport its relay as unreachable.
 		report := c.Collect(context.WithoutCancel(ctx))
@@ -112,7 +115,9 @@ func (c *Collector) waitForPosition(ctx context.Context, lsn *pg.LSN, readPublis
 		if pending == nil {
 			return nil
 		}
-		if pending.Subscription.State == protocol.StateLost || ctx.Err() != nil {
+		view := pending.Subscription.view
+		mayResume := view.SlotStatus != nil && view.LostReason != "" && !view.IsLossStored && time.Since(startTime) < unstoredLossTimeout
+		if pending.Subscription.State == protocol.StateLost && !mayResume || ctx.Err() != nil {
 			c.addSubscriberState(ctx, &pending.Subscription)
 			return pending
 		}
