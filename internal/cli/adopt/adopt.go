@@ -132,12 +132,19 @@ func (a *adopter) resolveTargets(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	reasons, err := apply.CheckTables(ctx, a.Store.Conn, published.ListDescriptors(a.targets))
+	if err = a.checkTargets(ctx, a.targets); err != nil && a.BuiltInName == "" && a.resolveBackupTargets(ctx) == nil {
+		return nil
+	}
+	return err
+}
+
+func (a *adopter) checkTargets(ctx context.Context, targets []publication.Table) error {
+	reasons, err := apply.CheckTables(ctx, a.Store.Conn, published.ListDescriptors(targets))
 	if err != nil {
 		return err
 	}
 	for index, reason := range reasons {
-		if err := errors.Join(a.targets[index].Check(), reason); err != nil {
+		if err := errors.Join(targets[index].Check(), reason); err != nil {
 			return err
 		}
 	}

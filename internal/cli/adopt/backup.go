@@ -9,8 +9,10 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
 )
 
@@ -30,6 +32,39 @@ func (a *adopter) adoptBackup(ctx context.Context) error {
 		}
 	}
 	return a.dropRestoredRelayTables(ctx)
+}
+
+// resolveBackupTargets replaces the present targets by those at the LSN of the options, from which the applier follows the
+// publisher's later DDL. It retains the tables that were published since, if the backup has them.
+func (a *adopter) resolveBackupTargets(ctx context.Context) error {
+	states, err := a.Relays.ReadSubscription(ctx, a.Subscription, relayset.LogRange{StartLSN: a.LSN, EndLSN: a.LSN}, nil)
+	if err != nil {
+		return err
+	}
+	targets, err := (&published.Publisher{State: states.Start}).ResolveTargets(a.Subscription)
+	if err == nil {
+		err = a.checkTargets(ctx, targets)
+	}
+	if err != nil {
+		return err
+	}
+	for _, present := range a.targets {
+		if err := present.Check(); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(targets, func(earlier publication.Table) bool {
+			return earlier.Table.Name == present.Table.Name || earlier.Table.OID == present.Table.OID
+		}) {
+			continue
+		}
+		if oid, _, err := published.FindSubscriberTable(ctx, a.Store.Conn, present.Table.Name); oid == present.Table.OID {
+			targets = append(targets, present)
+		} else if err != nil && !errors.Is(err, published.ErrNoTable) {
+			return err
+		}
+	}
+	a.targets = targets
+	return nil
 }
 
 func (a *adopter) planBackupHandover(ctx context.Context) (*handover, error) {
