@@ -246,6 +246,7 @@ func (p *promotion) waitForQuietPeriod(ctx context.Context, lastCommitTime pg.Ti
 // openWriter is a transaction of the publisher that has written, and holds a write lock on a table.
 type openWriter struct {
 	VirtualXID, Description string
+	IsPrepared              bool
 }
 
 // checkOpenTransactions refuses the open writers of the slice. Under a row filter a lock may be for other rows, and
@@ -268,7 +269,7 @@ func (p *promotion) checkOpenTransactions(ctx context.Context) error {
 		writers = slices.DeleteFunc(writers, func(writer openWriter) bool {
 			return !slices.ContainsFunc(current, func(other openWriter) bool { return other.VirtualXID == writer.VirtualXID })
 		})
-		return len(writers) == 0
+		return !slices.ContainsFunc(writers, func(writer openWriter) bool { return !writer.IsPrepared || !p.isForced })
 	})
 	if err == nil && len(writers) == 0 {
 		writers, err = p.listOpenWriters(ctx, oidsByFilter[false], false)
@@ -280,14 +281,17 @@ func (p *promotion) checkOpenTransactions(ctx context.Context) error {
 	return cmp.Or(err, newListError("open transactions on the publisher may have written the slice", descriptions, "stop its writers"))
 }
 
-// listOpenWriters returns the writers of tables and, if includesDDL, the transactions that hold a lock of any DDL.
+// listOpenWriters returns the writers of tables and, if includesDDL, the transactions that hold a lock of any DDL. Only the
+// latter can be prepared, because the change log shows the rows of a PREPARE, but not what its DDL adds to the slice.
 func (p *promotion) listOpenWriters(ctx context.Context, tables []pg.OID, includesDDL bool) ([]openWriter, error) {
 	rows, _ := p.publisher.Conn.Query(ctx, `SELECT virtualtransaction,
-			format('process %s, %s', pid, coalesce('table ' || min(relation::regclass::text) FILTER (WHERE relation = ANY ($1)), 'uncommitted DDL'))
+			format('%s, %s', coalesce('process ' || pid,
+					'prepared transaction ' || (SELECT quote_literal(min(gid)) FROM pg_catalog.pg_prepared_xacts WHERE transaction = ANY (array_agg(transactionid)))),
+				coalesce('table ' || min(relation::regclass::text) FILTER (WHERE relation = ANY ($1)), 'uncommitted DDL')), pid IS NULL
 		FROM pg_catalog.pg_locks
-		WHERE pid IS NOT NULL AND (locktype = 'transactionid' AND mode = 'ExclusiveLock'
+		WHERE (locktype = 'transactionid' AND mode = 'ExclusiveLock'
 			OR database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database())
-				AND (mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation = ANY ($1)
+				AND (pid IS NOT NULL AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation = ANY ($1)
 					OR $2 AND (locktype = 'relation' AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock') OR locktype = 'object' AND classid = 'pg_publication'::regclass)))
 		GROUP BY pid, virtualtransaction HAVING count(database) > 0 AND count(transactionid) > 0 ORDER BY pid`, tables, includesDDL) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[openWriter])
