@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/schemadiff"
-	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
 )
 
@@ -34,8 +32,7 @@ func verifySchemas(ctx context.Context, output console, cfg *config.Config, subs
 		if err := pinPrimary(ctx, cfg, subscription); err != nil {
 			return err
 		}
-		waitForPendingDDL(ctx, cfg, subscription, options)
-		result, err := compareSchema(ctx, cfg, subscription)
+		result, err := compareSchemaAfterBacklog(ctx, cfg, subscription, options.timeout)
 		if err == nil {
 			err = printSchemaDifferences(output, subscription.Name, result.Differences, options.isJSON)
 		}
@@ -50,18 +47,6 @@ func verifySchemas(ctx context.Context, output console, cfg *config.Config, subs
 		return &exitError{code: exitFindings}
 	}
 	return nil
-}
-
-// waitForPendingDDL lets a healthy subscription catch up. Any other is compared as it is.
-func waitForPendingDDL(ctx context.Context, cfg *config.Config, subscription *config.Subscription, options verifyOptions) {
-	collector, err := newCollector(cfg, []string{subscription.Name})
-	if err != nil {
-		return
-	}
-	defer collector.Relays.Close()
-	if lsn, err := resolveLSN(ctx, cfg, lsnFlag{}); err == nil && collector.Collect(ctx).GetSubscription(subscription.Name).GetHealth() == status.Healthy {
-		_ = waitForLSN(ctx, collector, lsn, min(cmp.Or(options.timeout, stopConfirmationTime), stopConfirmationTime))
-	}
 }
 
 func printSchemaDifferences(output console, name string, differences []schemadiff.Difference, isJSON bool) error {
