@@ -14,6 +14,8 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publisher"
 )
@@ -21,6 +23,12 @@ import (
 // fencedLockTimeout limits each wait for a lock while the applier is fenced. A prepared transaction on the subscriber
 // keeps its locks for all that time.
 const fencedLockTimeout = 5 * time.Second
+
+// applierTimeout limits waitForApplier, because a stopped subscription never catches up.
+const (
+	applierTimeout      = 5 * time.Second
+	applierPollInterval = 100 * time.Millisecond
+)
 
 // Outcome is the result of a comparison at the subscriber's position.
 type Outcome struct {
@@ -70,7 +78,11 @@ func runFenced(ctx context.Context, options Options, operation backlogOperation)
 	if _, errs := options.Relays.GetStatuses(ctx); !slices.Contains(errs, nil) {
 		return nil, errors.Join(errs...)
 	}
+	wasInterrupted := false
 	err = retryOutdated(ctx, func() error {
+		if wasInterrupted {
+			waitForApplier(ctx, options)
+		}
 		maintenance, err := apply.StartMaintenance(ctx, options.Subscription)
 		if err != nil {
 			return err
@@ -85,9 +97,25 @@ func runFenced(ctx context.Context, options Options, operation backlogOperation)
 			return err
 		}
 		outcome, err = runAtPosition(ctx, options, maintenance.Store.Conn, maintenance.State, operation)
+		wasInterrupted = err != nil
 		return err
 	})
 	return outcome, err
+}
+
+// waitForApplier lets a running applier pass the DDL that has interrupted an attempt, whose table the next one would skip.
+// That attempt reports any error.
+func waitForApplier(ctx context.Context, options Options) {
+	conn, err := published.Connect(ctx, options.Config)
+	if err != nil {
+		return
+	}
+	lsn, _ := published.ReadCurrentLSN(ctx, conn)
+	sqlconn.Close(conn)
+	task.Poll(ctx, applierPollInterval, applierTimeout, func() bool {
+		progress, err := apply.ReadProgress(ctx, options.Subscription)
+		return err != nil || progress.AppliedLSN >= lsn
+	})
 }
 
 func runAtPosition(ctx context.Context, options Options, subscriber *pgx.Conn, state *order.State, operation backlogOperation) (*Outcome, error) {
