@@ -1,13 +1,15 @@
-# `foreign_partition_fails_verify` (open)
+# An unreadable foreign partition ended `verify` and `repair`
 
-**Found by:** An independent test of operating procedures, by a model.
+**Found by** an independent test of the operator's procedures, by a model.
 
-**Trigger:** a published root has a postgres_fdw partition, for which the relay's role has no user mapping. CONTROL=1 omits the partition.
+**Symptom.** Both failed with "user mapping not found", and `promote` named no remedy.
 
-**Symptom:** verify and repair exit with 1: "user mapping not found".
+**Cause.** The count of omitted rows queries the foreign partition. So does the scan of the root, because `tableoid` prunes nothing.
 
-**Cause:** countOmittedRows (cli/verify/omitted.go) queries the foreign table, and its error ends the comparison.
+**Fix.** After a failed count, the comparison reads the ordinary leaves by name. `repair` succeeds. `verify` compares every table, and then it and `promote` fail with two remedies, because the partition may have rows of the slice.
 
-**Fix:** None yet.
+**Rejected.** Tolerating only the count's error, the reported cause: the scan then failed in the same way. Exit code 0 without the count, which proves nothing.
 
-**Test:** `testbed/bugs/procedures/foreign_partition_fails_verify.sh`, which is expected to fail.
+**Test.** `procedures/foreign_partition_fails_verify.sh`, which runs both remedies.
+
+**Cost.** Such a comparison needs `SELECT` on the leaves.

@@ -65,6 +65,9 @@ that the subscriber lacks. The exit code is 7 if there is any.`,
 			if total.UndecidedCount > 0 {
 				return fmt.Errorf("undecided rows, which changed too often to compare or may lack an unpublished UPDATE: %d; the others are equal", total.UndecidedCount)
 			}
+			if total.HasUnreadablePartition {
+				return errors.New("the foreign partitions above may have rows of the slice; the replicated rows are equal")
+			}
 			return nil
 		}),
 	}
@@ -99,6 +102,7 @@ func verifySubscription(ctx context.Context, output console, options verifyOptio
 		total.DifferenceCount += result.DifferenceCount
 		total.MisattachedCount += result.MisattachedCount
 		total.OmittedCount += result.OmittedCount
+		total.HasUnreadablePartition = total.HasUnreadablePartition || result.HasUnreadablePartition
 		total.UndecidedCount += result.UndecidedCount
 		if options.isJSON {
 			return json.NewEncoder(output.stdout).Encode(result)

@@ -105,6 +105,22 @@ func (t *Table) BuildLeafSource(ctx context.Context, conn *pgx.Conn, leaves []pg
 		t.Table.Name.Quote(), strings.Join(oids, ","), condition), nil
 }
 
+// BuildUnionSource is BuildSource with only xmin and the published columns. It needs privileges on the sources, but unlike a
+// query of the root it opens no foreign partition.
+func (t *Table) BuildUnionSource(ctx context.Context, conn *pgx.Conn) (string, error) {
+	condition, err := t.readCondition(ctx, conn)
+	columns := []string{"xmin"}
+	for _, column := range t.Table.Columns {
+		columns = append(columns, pg.QuoteIdentifier(column.Name))
+	}
+	selectSQL := "SELECT " + strings.Join(columns, ", ") + " FROM ONLY "
+	queries := []string{selectSQL + t.Table.Name.Quote() + " WHERE false"} // there may be no source
+	for _, source := range t.Sources {
+		queries = append(queries, selectSQL+source.Table.Name.Quote()+" WHERE ("+condition+")")
+	}
+	return "(" + strings.Join(queries, " UNION ALL ") + ") sources WHERE true", err
+}
+
 func (t *Table) readCondition(ctx context.Context, conn *pgx.Conn) (string, error) {
 	const query = `
 		SELECT r.prqual::text, pg_catalog.pg_get_expr(r.prqual, r.prrelid)

@@ -10,7 +10,7 @@ import (
 	"pgfanout/internal/publication"
 )
 
-// RequireNoOmittedRows fails if an unlogged or foreign partition of target has rows of the slice.
+// RequireNoOmittedRows fails if an unlogged or foreign partition of target has rows of the slice, or may have.
 func RequireNoOmittedRows(ctx context.Context, options Options, target *publication.Table) error {
 	subscriber, err := sqlconn.ConnectSubscriber(ctx, options.Subscription, "", nil)
 	if err != nil {
@@ -25,6 +25,9 @@ func RequireNoOmittedRows(ctx context.Context, options Options, target *publicat
 	if _, err = s.newComparison(ctx, target, result); result.OmittedCount > 0 {
 		return fmt.Errorf("table %s lacks %d rows: %s", result.Table, result.OmittedCount, result.Note)
 	}
+	if result.HasUnreadablePartition {
+		return fmt.Errorf("table %s may lack rows: %s", result.Table, result.Note)
+	}
 	return err
 }
 
@@ -38,10 +41,19 @@ func (c *comparison) countOmittedRows(ctx context.Context, target *publication.T
 	if err != nil {
 		return err
 	}
-	return c.publisherSide.runQuery(ctx, "SELECT count(*) FROM "+source, func(values [][]byte) error {
+	err = c.publisherSide.runQuery(ctx, "SELECT count(*) FROM "+source, func(values [][]byte) error {
 		if c.result.OmittedCount = int64(binary.BigEndian.Uint64(values[0])); c.result.OmittedCount > 0 {
 			c.result.Note = "they are in unlogged or foreign partitions; on the publisher, run: " + c.publisher.DecodeText(omitted.RemedySQL)
 		}
 		return nil
 	})
+	// A foreign-data wrapper can raise any code. Its failure does not affect the comparison of the other partitions.
+	if !omitted.HasForeign || sqlconn.GetErrorCode(err) == "" || c.publisher.Conn.IsClosed() || sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+		return err
+	}
+	c.result.HasUnreadablePartition = true
+	c.result.Note = c.publisher.DecodeText(fmt.Sprintf("a foreign partition, whose rows are not replicated, cannot be read: %v; "+
+		"let the role of the publisher's dsn read it, as with CREATE USER MAPPING, or run on the publisher: %s", err, omitted.RemedySQL))
+	c.publisherSide.source, err = target.BuildUnionSource(ctx, c.publisher.Conn)
+	return err
 }

@@ -81,6 +81,8 @@ type Result struct {
 	OmittedCount int64 `json:"omitted_count"`
 	// MisattachedCount counts the partitions that are below the table, a parent, on only one server.
 	MisattachedCount int64 `json:"misattached_count,omitzero"`
+	// HasUnreadablePartition reports that OmittedCount is unknown, because the query of a foreign partition has failed.
+	HasUnreadablePartition bool `json:"-"`
 	// KeptCount counts the rows that only the subscriber has by design, such as those of removed partitions.
 	KeptCount int64  `json:"kept_count"`
 	IsSkipped bool   `json:"skipped"`
