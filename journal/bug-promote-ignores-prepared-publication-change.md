@@ -6,8 +6,10 @@
 
 **Cause.** The search for uncommitted DDL omitted the locks of prepared transactions, and that for transactions in doubt sees only the former slice.
 
-**Fix.** The search for DDL includes them, and names the GID.
+**Fix.** The search for DDL includes those that have locked one of the slice's publications or schemas, and names the GID.
+
+**Rejected.** Counting every prepared DDL, which failed `upgrade/locked_sequence_outside_slice_fails_promote.sh`.
 
 **Test.** `operations/promote_ignores_prepared_publication_change.sh`.
 
-**Cost.** `promote` awaits any prepared DDL in the database, as it does open DDL. `--force` only warns.
+**Cost.** `promote` awaits such a transaction, as it does open DDL. `--force` only warns.

@@ -20,6 +20,7 @@ import (
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/logreader"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
 )
 
@@ -281,9 +282,13 @@ func (p *promotion) checkOpenTransactions(ctx context.Context) error {
 	return cmp.Or(err, newListError("open transactions on the publisher may have written the slice", descriptions, "stop its writers"))
 }
 
-// listOpenWriters returns the writers of tables and, if includesDDL, the transactions that hold a lock of any DDL. Only the
-// latter can be prepared, because the change log shows the rows of a PREPARE, but not what its DDL adds to the slice.
+// listOpenWriters returns the writers of tables and, if includesDDL, the transactions that hold a lock of any DDL. A prepared one
+// counts only if it has locked one of the slice's publications or schemas; checkInDoubt finds its changes of the present slice.
 func (p *promotion) listOpenWriters(ctx context.Context, tables []pg.OID, includesDDL bool) ([]openWriter, error) {
+	publications, err := publication.EncodeNames(p.publisher.State, p.subscription.Publications)
+	if err != nil {
+		return nil, err
+	}
 	rows, _ := p.publisher.Conn.Query(ctx, `SELECT virtualtransaction,
 			format('%s, %s', coalesce('process ' || pid,
 					'prepared transaction ' || (SELECT quote_literal(min(gid)) FROM pg_catalog.pg_prepared_xacts WHERE transaction = ANY (array_agg(transactionid)))),
@@ -292,7 +297,9 @@ func (p *promotion) listOpenWriters(ctx context.Context, tables []pg.OID, includ
 		WHERE (locktype = 'transactionid' AND mode = 'ExclusiveLock'
 			OR database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database())
 				AND (pid IS NOT NULL AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation = ANY ($1)
-					OR $2 AND (locktype = 'relation' AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock') OR locktype = 'object' AND classid = 'pg_publication'::regclass)))
-		GROUP BY pid, virtualtransaction HAVING count(database) > 0 AND count(transactionid) > 0 ORDER BY pid`, tables, includesDDL) // CollectRows returns the error
+					OR $2 AND pid IS NOT NULL AND (locktype = 'relation' AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock') OR locktype = 'object' AND classid = 'pg_publication'::regclass)
+					OR $2 AND pid IS NULL AND locktype = 'object' AND (classid, objid) IN (SELECT tableoid, oid FROM pg_publication WHERE pubname = ANY ($3)
+						UNION ALL SELECT 'pg_namespace'::regclass::oid, pnnspid FROM pg_publication_namespace JOIN pg_publication p ON p.oid = pnpubid WHERE pubname = ANY ($3))))
+		GROUP BY pid, virtualtransaction HAVING count(database) > 0 AND count(transactionid) > 0 ORDER BY pid`, tables, includesDDL, publications) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[openWriter])
 }
