@@ -248,6 +248,9 @@ func (c *comparison) compareConstraint(expectedTable, actualTable *table, expect
 	// The publisher has validated the rows. Here that would run a function with the script's role and search_path.
 	hasFunction := len(expectedTable.listFunctions(expected.Name)) > 0
 	skipsValidation := !expected.IsValid || hasFunction || isForeignKey && !c.isComplete[expected.Referenced]
+	if skipsValidation && isForeignKey {
+		c.dropReplacedForeignKey(expectedTable, actualTable, expected.Name)
+	}
 	if skipsValidation && isForeignKey && c.subscriber.validatesForeignKeys(actualTable) {
 		for _, partition := range actualTable.otherPartitions { // a compared one has the constraint on the publisher too
 			c.compareConstraint(expectedTable, partition, expected)
@@ -260,7 +263,7 @@ func (c *comparison) compareConstraint(expectedTable, actualTable *table, expect
 	action := " ADD CONSTRAINT " + expected.Name
 	if position := slices.IndexFunc(actualTable.constraints, func(actual *constraint) bool { return actual.Name == expected.Name }); position >= 0 {
 		switch {
-		case slices.ContainsFunc(expectedTable.constraints, actualTable.constraints[position].isEqual), actualTable.Name != expectedTable.Name:
+		case slices.ContainsFunc(expectedTable.constraints, actualTable.constraints[position].isEqual):
 			action = " ADD"
 		case c.inheritsConstraint(actualTable, expected.Name):
 			return
@@ -274,6 +277,39 @@ func (c *comparison) compareConstraint(expectedTable, actualTable *table, expect
 	}
 	c.addRequirements(expectedTable, expected.Name)
 	c.addDifference(true, fmt.Sprintf("table %s lacks the constraint %s", actualTable.Name, expected.Name), statement)
+}
+
+// dropReplacedForeignKey drops the former definition of a key that the leaves are about to get, if a partitioned table
+// at or above actualTable has it.
+func (c *comparison) dropReplacedForeignKey(expectedTable, actualTable *table, name string) {
+	isReplaced := func(actual *constraint) bool {
+		return actual.Name == name && !slices.ContainsFunc(expectedTable.constraints, actual.isEqual)
+	}
+	var owner *table
+	for _, candidate := range c.subscriber.listPartitionPath(actualTable) {
+		if c.subscriber.validatesForeignKeys(candidate) && slices.ContainsFunc(candidate.constraints, isReplaced) {
+			owner = candidate
+		}
+	}
+	if owner == nil {
+		return
+	}
+	c.addDifference(true, fmt.Sprintf("table %s has another definition of the constraint %s", owner.Name, name), "ALTER TABLE "+owner.Name+" DROP CONSTRAINT "+name)
+	for _, member := range c.subscriber.tables {
+		if slices.Contains(c.subscriber.listPartitionPath(member), owner) {
+			member.constraints = slices.DeleteFunc(member.constraints, isReplaced)
+		}
+	}
+}
+
+// listPartitionPath returns t and the partitioned tables above it, the root last.
+func (c *catalog) listPartitionPath(t *table) []*table {
+	path := []*table{t}
+	for t.Bound != "" && c.tables[t.Parents[0]] != nil {
+		t = c.tables[t.Parents[0]]
+		path = append(path, t)
+	}
+	return path
 }
 
 // validatesForeignKeys reports whether the server refuses NOT VALID for a foreign key of the table.
