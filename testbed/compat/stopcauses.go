@@ -29,7 +29,7 @@ const (
 
 var stopCauses = []stopCause{
 	{"TOAST", (*stoppedTable).hasRowFilter, []string{"UPDATE "}},
-	{"is not empty on the subscriber", (*stoppedTable).hasPartitions, []string{arrivalPattern + "|DETACH PARTITION"}},
+	{"is not empty on the subscriber", (*stoppedTable).hasPartitions, []string{"TACH PARTITION"}},
 	{"it has been unpublished, so it has no key by which", (*stoppedTable).hasDepartedWithValues, []string{arrivalPattern}},
 	{"has no key by which", (*stoppedTable).hasUnpublishedValues, []string{departurePattern + "|" + rewritePattern + "|TACH PARTITION"}},
 	{"would lose the values", (*stoppedTable).isSubscriberOwned, []string{"DETACH PARTITION|SET UNLOGGED"}},
