@@ -17,8 +17,15 @@ would stop at `pg_repack`, which inserts all rows again.
 
 **Cost.** A table without updates and deletes that is set `UNLOGGED` and `LOGGED` between two checks now needs `accept_table`.
 
-**Limit.** A `TRUNCATE` that new rows and a rewrite follow between two checks leaves the same files and rows as a local `DELETE` and that rewrite
-(`truncate_then_refill_and_rewrite_goes_unnoticed`). In a table that has updates or deletes and no index, so do new rows and `ANALYZE`. A [later fix](bug-truncate-before-rewrite-unnoticed.md) counts the rows.
+**Open.** A `TRUNCATE` that new rows and a rewrite follow between two checks leaves the same files and rows as a local `DELETE` and that rewrite
+(`truncate_then_refill_and_rewrite_goes_unnoticed`). In a table that has updates or deletes and no index, so do new rows and `ANALYZE`. Only `verify` finds those.
 
 **Further attempt,** in plain SQL on PostgreSQL 18. `n_tup_ins - n_ins_since_vacuum` grows at a `VACUUM` or `TRUNCATE`, and survives a rewrite: it went from 0 to 1,000
 when another session inserted the new row. It stayed 0 when the truncating session did so at once, as the script does, so it was not built.
+
+**Attempt that was built and undone** (54d1bfed). The checks stored the number of rows in the first and last 32 blocks of each leaf, with the server's count of its deletes. A new file
+was a loss if it had less than half of the rows that later deletes leave, and none as old as the record. That passed the script and its variant, but it was no proof:
+
+- A reload of as many rows still went unnoticed, as a second script showed. By design, so did any table that receives deletes.
+- Sessions report their deletes late, so by reading, a large local DELETE and an `ALTER TABLE` could stop a correct subscription.
+- Every check read up to 128 more blocks, and with `track_counts = off` the first version rewrote its record each time.

@@ -59,11 +59,11 @@ CREATE OR REPLACE FUNCTION pgfanout.has_truncation_files(leaf oid) RETURNS boole
     FROM pg_class heap, LATERAL (SELECT ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = leaf AND indislive)) listed (indexes) WHERE heap.oid = leaf
 $$;
 
--- Whether a leaf has a row that is older than a transaction, or NULL if it cannot be read at once. VACUUM FULL and CLUSTER keep the XIDs of the rows.
-DROP FUNCTION IF EXISTS pgfanout.has_earlier_rows(regclass, regclass);
-CREATE OR REPLACE FUNCTION pgfanout.has_earlier_rows(root regclass, leaf regclass, later_xid xid) RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+-- Whether a leaf has a row that is older than its file, or NULL if it cannot be read at once. VACUUM FULL and CLUSTER keep the XIDs of the rows.
+CREATE OR REPLACE FUNCTION pgfanout.has_earlier_rows(root regclass, leaf regclass) RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 BEGIN
-    RETURN pgfanout.has_partition_rows(root, leaf, format('pg_catalog.age(xmin) NOT BETWEEN -1000000 AND pg_catalog.age(%L::pg_catalog.xid)', later_xid), 10000);
+    RETURN pgfanout.has_partition_rows(root, leaf, format('pg_catalog.age(xmin) NOT BETWEEN -1000000 AND pg_catalog.age(%L::pg_catalog.xid)',
+        (SELECT xmin FROM pg_class WHERE oid = leaf)), 10000);
 EXCEPTION WHEN lock_not_available OR syntax_error_or_access_rule_violation THEN
     RETURN NULL;
 END $$;
@@ -78,10 +78,8 @@ RETURNS boolean LANGUAGE sql AS $$
         WHEN has_deletes AND (NOT has_same_layout OR stored.maintenance_count = pgfanout.count_maintenance(oid)) THEN false
         WHEN has_same_layout AND reltuples = 0 THEN true
         WHEN has_same_layout AND stored.has_rows AND (has_deletes OR has_recent_updates OR pg_stat_get_tuples_updated(oid) > 0) IS NOT TRUE AND current_setting('track_counts')::boolean
-            THEN NOT pgfanout.has_earlier_rows(stored.table_oid, oid, xmin)
+            THEN NOT pgfanout.has_earlier_rows(stored.table_oid, oid)
         ELSE NOT pgfanout.probe_rows(oid) END
-        -- An UPDATE can move rows to another partition.
-        OR CASE WHEN has_recent_deletes OR has_recent_updates AND oid <> stored.recorded_oid THEN false ELSE pgfanout.lacks_counted_rows(stored) END
     FROM pg_class, LATERAL (SELECT pgfanout.describe_layout(oid) = stored.layout, has_recent_deletes OR pg_stat_get_tuples_deleted(oid) > 0) compared (has_same_layout, has_deletes)
     WHERE oid = stored.leaf_oid
 $$;
@@ -159,8 +157,6 @@ BEGIN
             RETURN QUERY SELECT stored.recorded_oid, convert_to(stored.namespace_name, 'UTF8'), convert_to(stored.table_name, 'UTF8'), cause;
         END IF;
     END LOOP;
-    DELETE FROM pgfanout.row_counts WHERE subscription_id = id
-        AND leaf_oid = ANY (ARRAY(SELECT leaf_oid FROM pgfanout.row_counts WHERE subscription_id = id EXCEPT SELECT leaf_oid FROM pgfanout.table_files WHERE subscription_id = id AND has_rows));
     IF restored_truncated_oids IS NOT NULL THEN
         UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND recorded_oid = ANY (restored_truncated_oids);
         RETURN QUERY SELECT * FROM pgfanout.check_table_files(id);
@@ -176,6 +172,5 @@ BEGIN
     WHERE ctid = location AND (has_rows, layout, maintenance_count) IS DISTINCT FROM (result, new_layout, new_count)
         -- The probe may have read the file of a later TRUNCATE.
         AND CASE WHEN result IS NOT NULL THEN file_node = pg_relation_filenode(leaf_oid) END;
-    PERFORM pgfanout.record_row_counts(id);
     PERFORM pgfanout.delete_dangling_records(id);
 END $$;
