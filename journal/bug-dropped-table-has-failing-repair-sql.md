@@ -6,7 +6,8 @@
 
 **Cause.** The statement had no subject, so its dependents were not considered.
 
-**Fix.** After that error the repair SQL has `CASCADE`, and the message lists what it drops. An inheritance parent does not get it, because it would drop the children.
+**Fix.** After that error the repair SQL has `CASCADE`, and the message lists what it drops. There is none if that would drop an inheritance child or a column of the table's row type;
+the first fix missed that column.
 
 **Rejected.** The script that serves a column creates the dependents again, which fails without their table.
 

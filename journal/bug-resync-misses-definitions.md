@@ -6,14 +6,18 @@
 
 **Cause.** Only a new column added the missing fields of its type. Nothing compared the keys.
 
-**Fix.** A table that is resynchronized or enters the slice adds the last fields that its owned types lack, also beside retired ones. A `resync` marks each primary key
+**Fix.** A table that is resynchronized or enters the slice adds the last fields that its owned types lack. A `resync` marks each primary key
 that the publisher's table lacks, and a conflict with such a key has repair SQL that replaces it by a non-unique index.
 
 **Rejected.** Dropping that key automatically. The subscriber's owner may have added it to a table without one, and no record tells the two apart.
 
+**Faults of the first fix.** An independent test of columns, by a model, found two. The mark was a `regclass` of the index, which a restore loads before that index exists
+(`restore_fails_at_record_of_local_key`); the new table `pgfanout.local_keys` names the table instead. And fields were also added beside a retired one, which cannot be told from
+a renamed one (`copy_takes_renamed_attribute_for_retired_one`); that case stops again.
+
 **Test.** `testbed/compat/testdata/missed_definitions.txt`.
 
-**Cost.** One statement for each table of a `resync`.
+**Cost.** A `resync` reads the definitions of its tables once more.
 
 **Wrong guess.** A skipped `RENAME VALUE` was thought to break a later `ADD VALUE`. The copy adds the new label beside the former one. Only the reuse of the former name
 stops, and its repair SQL works, as a scenario shows.
@@ -25,3 +29,6 @@ stops, and its repair SQL works, as a scenario shows.
 **Fix.** A type that lacks a label, but has a later one in another position, now gets the same stop. A type that has all earlier labels may have an order of its own, and continues.
 
 **Rejected.** Following the rename. Staged rows can have the subscriber's enum, so a rename inside the copy could change them.
+
+**Open** for a type that the applier has not created (`resync_keeps_position_of_reused_label`). The first fix included those, and stopped a type with an order of its own after
+a plain rename. It also ignored a rename in the same entry (`returning_table_blocks_label_rename`, by the same test). `verify --schema` reports the order.

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"regexp"
 	"slices"
@@ -25,8 +26,8 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 		return cmp.Or(e.requireNoTypedTable(), describeRefusal(err, statements))
 	}
 	const codeDependentObjects = "2BP01"
-	if refused.CanCascade && sqlconn.HasErrorCode(err, codeDependentObjects) { // they cannot be created again without the table
-		return describeRefusal(err, []ddl.Statement{{SQL: refused.SQL + " CASCADE"}})
+	if refused.DroppedTables != nil && sqlconn.HasErrorCode(err, codeDependentObjects) {
+		return e.explainDropRefusal(err, refused)
 	}
 	if !isRefusal(err) || refused.Subject.Relation == 0 || sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return describeRefusal(err, statements)
@@ -57,6 +58,29 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; drop and create again: %s", describeCause(err), strings.Join(descriptions, ", ")).
 		WithRepairSQL(ddl.FormatRebuildScript(cause, dependents, statements))
+}
+
+// hasDependentDataSQL reports whether CASCADE would drop, with the tables $1, an inheritance child, or a column or a type that contains their rows.
+const hasDependentDataSQL = `
+WITH RECURSIVE tree (member) AS (SELECT unnest($1::oid[]) UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+SELECT EXISTS (SELECT FROM tree JOIN pg_class ON oid = member WHERE member <> ALL ($1) AND NOT relispartition
+	UNION ALL SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'
+		AND refobjid = ANY (ARRAY(SELECT unnest(ARRAY[oid, typarray]) FROM pg_type WHERE typrelid IN (TABLE tree)))
+		AND (classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objid NOT IN (TABLE tree) AND (SELECT relkind <> 'v' FROM pg_class WHERE oid = objid)))`
+
+// explainDropRefusal returns a failure for the objects that prevent a DROP TABLE. Its repair SQL drops them too, unless one stores data of its own.
+func (e *ddlRunner) explainDropRefusal(refusal error, refused ddl.Statement) error {
+	var hasDependentData bool
+	if err := e.outerConnection.runWithTimeout(func(ctx context.Context) error {
+		return e.outerConnection.store.Conn.QueryRow(ctx, hasDependentDataSQL, refused.DroppedTables).Scan(&hasDependentData)
+	}); err != nil {
+		return err
+	}
+	if hasDependentData {
+		return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; CASCADE would erase data, "+
+			"so give those columns another type, or run NO INHERIT for those tables", describeCause(refusal))
+	}
+	return describeRefusal(refusal, []ddl.Statement{{SQL: refused.SQL + " CASCADE"}})
 }
 
 // executeConversion runs ALTER COLUMN TYPE. If that is refused, it drops the constraints and indexes that the

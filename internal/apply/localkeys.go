@@ -23,15 +23,13 @@ func (b *tableBinder) markLocalKeys() error {
 	if err != nil {
 		return err
 	}
-	isLocal := map[pg.OID]bool{}
+	var oids []pg.OID
 	for name, change := range b.copied {
-		if table := tables[name]; table != nil {
-			if index, isPublished := table.ComparePrimaryKey(change.After); index != 0 {
-				isLocal[index] = !isPublished
-			}
+		if table := tables[name]; table != nil && table.HasLocalKey(change.After) {
+			oids = append(oids, table.OID)
 		}
 	}
-	return b.store.MarkLocalKeys(b.sessionContext, isLocal)
+	return b.store.MarkLocalKeys(b.sessionContext, oids)
 }
 
 // addKeyRemedy returns err, the error of a statement on table, or a conflict whose repair SQL drops the violated local key.

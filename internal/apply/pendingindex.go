@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"slices"
+
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
@@ -30,7 +32,11 @@ func (e *ddlRunner) finishPendingStatement(pending store.PendingStatement) error
 		if isPending, err := store.TakePendingStatement(e.sessionContext, e.store.Conn, pending); !isPending {
 			return err
 		}
-		return e.runSQL("DROP INDEX IF EXISTS "+pending.IndexName, sqlconn.CodeInsufficientPrivilege)
+		index, _, err := store.FindPendingIndex(e.sessionContext, e.store.Conn, pending)
+		if index == 0 {
+			return err
+		}
+		return e.removeIndex(index)
 	}
 	for _, change := range e.changes {
 		if origin := ddl.FindOutdatedBuild(pending, change); origin != nil {
@@ -57,13 +63,25 @@ func (e *ddlRunner) cancelBuild(pending store.PendingStatement, change *schema.T
 	if index == 0 {
 		return nil
 	}
-	if change.After == nil || change.IsRenamed() { // that locks the table anyway, and may move the index
-		return e.runSQL("DROP INDEX " + pending.IndexName)
-	}
-	name := ddl.FormatSuffixedName("pgfanout", "canceled", index)
-	if err = e.runSQL("ALTER INDEX " + pending.IndexName + " RENAME TO " + pg.QuoteIdentifier(name)); err != nil {
+	return e.removeIndex(index)
+}
+
+// removeIndex frees the name of an index, and queues its drop. If the changes drop or move a table of its schema,
+// it drops the index at once, because the queued name might not stay valid.
+func (e *ddlRunner) removeIndex(index pg.OID) error {
+	name, err := e.readTableName(index)
+	if err != nil {
 		return err
 	}
-	name = pg.QuoteIdentifier(change.Before.Table.Name.Namespace, name)
-	return e.store.AddPendingStatement(e.sessionContext, name, ddl.GetConcurrentDropSQL(name))
+	if slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool {
+		return change.Before != nil && change.Before.Table.Name.Namespace == name.Namespace && (change.After == nil || change.After.Table.Name.Namespace != name.Namespace)
+	}) {
+		return e.runSQL("DROP INDEX "+name.Quote(), sqlconn.CodeInsufficientPrivilege)
+	}
+	canceledName := ddl.FormatCanceledName(index)
+	if err = e.runSQL("ALTER INDEX "+name.Quote()+" RENAME TO "+pg.QuoteIdentifier(canceledName), sqlconn.CodeInsufficientPrivilege); err != nil {
+		return err
+	}
+	name.Name = canceledName
+	return e.store.AddPendingStatement(e.sessionContext, name.Quote(), ddl.GetConcurrentDropSQL(name.Quote()))
 }

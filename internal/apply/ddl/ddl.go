@@ -54,8 +54,8 @@ type Statement struct {
 	CreationSQL string
 	// NeedsNewRows marks a conversion whose USING clause on the publisher may have changed the values.
 	NeedsNewRows bool
-	// CanCascade reports that CASCADE may follow SQL, and then also drops the dependent objects.
-	CanCascade bool
+	// DroppedTables lists the tables of a DROP TABLE.
+	DroppedTables []pg.OID
 	// IsInternal marks a statement on the subscription's own records, which no script or log shows.
 	IsInternal bool
 }

@@ -40,12 +40,10 @@ func hasUniqueIndex(version *schema.SliceTable, names []string) bool {
 	})
 }
 
-// ComparePrimaryKey returns the index of the table's primary key, or 0, and whether its columns are unique in version too.
-func (t *Table) ComparePrimaryKey(version *schema.SliceTable) (index pg.OID, isPublished bool) {
-	if primary := t.findPrimaryKey(); primary != nil {
-		return primary.OID, hasUniqueIndex(version, primary.Columns)
-	}
-	return 0, false
+// HasLocalKey reports whether the table has a primary key whose columns are not unique in version.
+func (t *Table) HasLocalKey(version *schema.SliceTable) bool {
+	primary := t.findPrimaryKey()
+	return primary != nil && !hasUniqueIndex(version, primary.Columns)
 }
 
 // isEnforceable is false for a deferrable index, since rows may hold duplicates in the middle of a transaction.
@@ -196,7 +194,9 @@ func (g *Generator) AddKeys(change *schema.TableChange) {
 }
 
 func (t *Table) hasIndex(columns []string, isUnique bool) bool {
-	return slices.ContainsFunc(t.Indexes, func(index Index) bool { return slices.Equal(index.Columns, columns) && (index.IsUnique || !isUnique) })
+	return slices.ContainsFunc(t.Indexes, func(index Index) bool {
+		return !index.isCanceled() && slices.Equal(index.Columns, columns) && (index.IsUnique || !isUnique)
+	})
 }
 
 // addKeyConstraint omits a key that the subscriber's partitioning, version, extensions or rows do not allow.
@@ -263,7 +263,7 @@ func (g *Generator) addIndexes(change *schema.TableChange) {
 		names := listColumnNames(change.After.Table, index)
 		isUnique := isEnforceable(index) && change.IsFullyPublished && table.PartitionStrategy == 0
 		exists := slices.ContainsFunc(table.Indexes, func(existing Index) bool {
-			return slices.Equal(existing.Columns, names) && (existing.IsUnique == isUnique || existing.Name == index.Name)
+			return !existing.isCanceled() && slices.Equal(existing.Columns, names) && (existing.IsUnique == isUnique || existing.Name == index.Name)
 		})
 		earlier := findEquivalent(change.Before, index)
 		if index.IsKey() || names == nil || earlier != nil && findSuccessorIndex(change, *earlier) != nil || exists {

@@ -80,8 +80,12 @@ func (g *Generator) ListMissingLabels(changes ...*schema.TableChange) (missing [
 // FindMisplacedLabel returns a label that changes add, and that its type has already in another position, as after the rollback
 // of the transaction for which it was committed. It returns no type whose earlier labels have an order of their own.
 func (c *Catalog) FindMisplacedLabel(changes ...*schema.TableChange) (misplacedType *Type, misplaced schema.EnumLabel) {
+	hasEarlierVersion := map[pg.OID]bool{}
+	visitTypes(changes, func(change *schema.TableChange, version *schema.SliceTable, t *schema.Type) {
+		hasEarlierVersion[t.OID] = hasEarlierVersion[t.OID] || version == change.Before
+	})
 	for _, change := range changes {
-		if existing, label := c.findReusedLabel(change); existing != nil {
+		if existing, label := c.findReusedLabel(change, hasEarlierVersion); existing != nil {
 			return existing, label
 		}
 		visitKeptTypes(change, func(before, after *schema.Type) {
@@ -111,14 +115,15 @@ func (c *Catalog) FindMisplacedLabel(changes ...*schema.TableChange) (misplacedT
 }
 
 // findReusedLabel is FindMisplacedLabel for a replicated table that has missed schema changes. If its type lacks a label, but has
-// a later one in another position, the publisher has renamed that and added its name again.
-func (c *Catalog) findReusedLabel(change *schema.TableChange) (*Type, schema.EnumLabel) {
+// a later one in another position, the publisher has renamed that and added its name again. Only a type that the applier has created
+// is known to have had the publisher's order.
+func (c *Catalog) findReusedLabel(change *schema.TableChange, hasEarlierVersion map[pg.OID]bool) (*Type, schema.EnumLabel) {
 	if change.Before != nil || change.After.Definition == nil || !cmp.Or(c.Tables[change.After.Table.Name], &Table{}).IsReplicated {
 		return nil, schema.EnumLabel{}
 	}
 	for _, t := range listUserTypes(change.After.Table) {
 		existing := c.FindOwnedType(t)
-		if existing == nil || existing.Kind != schema.KindEnum {
+		if existing == nil || existing.Kind != schema.KindEnum || existing.Ownership.State != store.ObjectCreated || hasEarlierVersion[t.OID] {
 			continue
 		}
 		isShared := map[string]bool{}

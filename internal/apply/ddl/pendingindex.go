@@ -16,6 +16,13 @@ const concurrentDropPrefix = "DROP INDEX CONCURRENTLY IF EXISTS "
 // GetConcurrentDropSQL returns the pending statement that drops the index sqlName.
 func GetConcurrentDropSQL(sqlName string) string { return concurrentDropPrefix + sqlName }
 
+// FormatCanceledName returns the name under which an index awaits its concurrent drop, once its own must be free.
+func FormatCanceledName(index pg.OID) string {
+	return FormatSuffixedName("pgfanout", "canceled", index)
+}
+
+func (i Index) isCanceled() bool { return i.Name == FormatCanceledName(i.OID) }
+
 func formatIndexTarget(table schema.TableName, columnNames []string) string {
 	return " ON " + table.Quote() + " (" + JoinIdentifiers(columnNames) + ")"
 }
@@ -66,6 +73,6 @@ func (c *Catalog) needsDrop(sqlName string, change *schema.TableChange) bool {
 	return dropped != nil && change.Before.Table.Name.Namespace != change.After.Table.Name.Namespace ||
 		slices.ContainsFunc(listIndexes(change.After), func(after schema.Index) bool {
 			return pg.QuoteIdentifier(change.After.Table.Name.Namespace, after.Name) == sqlName ||
-				dropped != nil && findEquivalent(change.Before, after) == nil && slices.Equal(dropped.Columns, listColumnNames(change.Before.Table, after))
+				dropped != nil && !dropped.isCanceled() && findEquivalent(change.Before, after) == nil && slices.Equal(dropped.Columns, listColumnNames(change.Before.Table, after))
 		})
 }

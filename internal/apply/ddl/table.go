@@ -157,8 +157,9 @@ func (g *Generator) ReleaseName(table *Table) {
 func (g *Generator) DropTables(tables ...*Table) {
 	if len(tables) > 0 {
 		statement := g.addStatement("DROP TABLE %s", joinFormatted(tables, ", ", func(table *Table) string { return table.Name.Quote() }))
-		// CASCADE would also drop the children of an inheritance parent, with their rows.
-		statement.CanCascade = !slices.ContainsFunc(tables, func(table *Table) bool { return table.HasChildren && table.PartitionStrategy == 0 })
+		for _, table := range tables {
+			statement.DroppedTables = append(statement.DroppedTables, table.OID)
+		}
 	}
 }
 

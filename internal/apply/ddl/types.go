@@ -164,29 +164,19 @@ func (g *Generator) createTypes(version *schema.SliceTable, columns ...schema.Co
 	}
 }
 
-// listMissedFields returns the last fields of t if its owned counterpart has exactly the others, apart from retired ones.
+// listMissedFields returns the last fields of t if its owned counterpart has exactly the others.
 // The stream omits the changes of a type outside the slice, and those before a resync.
-func (c *Catalog) listMissedFields(t *schema.Type) (missed []schema.Field) {
+func (c *Catalog) listMissedFields(t *schema.Type) []schema.Field {
 	existing := c.FindOwnedType(t)
 	if existing == nil || existing.Kind != schema.KindComposite {
 		return nil
 	}
-	names := existing.Fields
-	for _, field := range t.Fields {
-		switch {
-		case field.Type == nil:
-			if len(names) > 0 && !slices.ContainsFunc(listFields(t), func(other schema.Field) bool { return other.Name == names[0] }) {
-				names = names[1:]
-			}
-		case len(names) == 0:
-			missed = append(missed, field)
-		case names[0] == field.Name:
-			names = names[1:]
-		default:
-			return nil
-		}
+	fields := listFields(t)
+	count := len(existing.Fields)
+	if count >= len(fields) || !slices.EqualFunc(existing.Fields, fields[:count], func(name string, field schema.Field) bool { return name == field.Name }) {
+		return nil
 	}
-	return missed
+	return fields[count:]
 }
 
 // listColumnsWithMissedFields returns the existing columns of a table that enters the slice whose types have listMissedFields.

@@ -121,7 +121,7 @@ func (id ID) GetTableClaimSQL(name schema.TableName, publisherOID pg.OID) string
 func (s *Store) ListRetiredIndexes(ctx context.Context, table pg.OID) (names []string, err error) {
 	err = s.Conn.QueryRow(ctx, `WITH RECURSIVE tree (member) AS (SELECT $2::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
 		SELECT ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-			WHERE indrelid = ANY (ARRAY(TABLE tree UNION SELECT pg_partition_ancestors($2::oid)::oid)) AND NOT relispartition AND NOT indisunique
+			WHERE indrelid = ANY (ARRAY(TABLE tree UNION SELECT pg_partition_ancestors($2::oid)::oid)) AND NOT relispartition
 				AND (pgfanout.get_ownership($1, indexrelid)).state = 'retired' ORDER BY 1)`, s.ID, table).Scan(&names)
 	return names, err
 }
