@@ -56,7 +56,8 @@ func repairRows(ctx context.Context, output console, options verify.Options) err
 			skippedTables = append(skippedTables, result.Table)
 		}
 		if result.UndecidedCount > 0 {
-			reasons = append(reasons, "table "+result.Table+": its publications omit some changes, so its correct rows are unknown; `pgfanout resync --table` replaces them")
+			reasons = append(reasons, "table "+result.Table+": its publications omit some changes, so its correct rows are unknown; "+
+				"`pgfanout resync --table` replaces them, and deletes the rows that only the subscriber keeps")
 		}
 		output.printf("%s", result.Format())
 	}
