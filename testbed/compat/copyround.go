@@ -230,7 +230,7 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 		case code == failure.CodeSubscriberSchema:
 			r.log = append(r.log, "copy> "+actual.Failure.RepairSQL)
 			repairErr = r.subscriber.Exec(ctx, actual.Failure.RepairSQL)
-		case code == failure.CodeCopyRejected && narrowKeyPattern.MatchString(actual.Error):
+		case (code == failure.CodeCopyRejected || code == failure.CodeConflict) && narrowKeyPattern.MatchString(actual.Error):
 			r.log = append(r.log, "-- drop the narrow key")
 			repairErr = r.dropNarrowKey(ctx, narrowKeyPattern.FindStringSubmatch(actual.Error)[1])
 		case isUnpaired && r.hasResync && r.hasChangedRows, !isUnpaired && code == failure.CodeCopyRequired && r.hasSuccessor:
@@ -267,7 +267,7 @@ func (r *copyRound) deleteDifferingRows(ctx context.Context) error {
 }
 
 // narrowKeyPattern matches the error of a copy into an empty table, which the unique index itself rejects.
-var narrowKeyPattern = regexp.MustCompile(`duplicate key value violates unique constraint "(case_\d+_(?:pkey|id_key))"`)
+var narrowKeyPattern = regexp.MustCompile(`^copy: .*duplicate key value violates unique constraint "(case_\d+_(?:pkey|id_key))"`)
 
 // dropNarrowKey fails unless two rows of the slice have one id.
 func (r *copyRound) dropNarrowKey(ctx context.Context, constraint string) error {
