@@ -190,6 +190,9 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 		r.logger.Info("relay stopped")
 		return nil
 	}
+	if err := r.hosts.DropRemovedSlots(ctx, r.config.getConfig().Publisher.DSN); err != nil {
+		r.logger.Warn("cannot drop the physical slot of a standby that publisher.dsn no longer lists; use pg_drop_replication_slot", "error", err)
+	}
 	return context.Cause(runCtx)
 }
 
