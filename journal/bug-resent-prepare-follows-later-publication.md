@@ -1,6 +1,6 @@
 # A PREPARE that was sent again followed a later publication
 
-**Found by** independent tests of crash recovery and of failovers, by a model (`core/replaced_prepare_follows_later_publication`, `ledger/resent_prepare_follows_copy_of_other_table`).
+**Found by** independent tests of crash recovery and of failovers, by a model (`core/replaced_prepare_follows_later_publication`, `ledger/resent_prepare_follows_copy_of_other_table`, `ledger/resent_prepare_gains_unpublished_delete`, `ledger/prepared_removal_splits_other_prepared`).
 
 **Symptom.** `publish` changed, or a table left the publication, while a transaction was in doubt. Prepared again after a crash or for a copy, it committed other changes than it would have otherwise.
 
@@ -10,16 +10,16 @@
 
 - For a table that is not fully published, the entry has the actions at its PREPARE, or at that table's last copy if that is later.
 - It keeps its rows of a table that has left since, under the schema of the departure. That excludes a table that awaited a copy then, or that the subscriber has dropped or given to another subscription.
+- A paused copy applies the same rules to each transaction whose verdict it passes, unless that transaction alters a publication itself. The filter notes the departures within the pause.
 - Such a transaction records its XID, so that `pgfanout.has_later_rows` does not take its rows for local ones when the table returns.
 
 **Rejected.**
 
 - The union of both sets of actions, which needs no position: a `resync` could then not avoid a DELETE that stops the subscription.
 - One position for the last copy of any table, which was the first fix. The copy of another table then changed the transaction.
+- Leaving a transaction that commits with a copy to the publications at its commit, as with `two_phase = false`. Any pause then removed rows that the subscriber had already prepared.
 - Deriving the departed tables from the publications at the PREPARE. Those do not show whether the subscriber had received the table's rows.
 
 **Test.** `testbed/compat/testdata/resent_prepares.txt`.
 
 **Cost.** Two tables in the store, one field in the stream request, and a second read of the log near the resent entries. A local change of a retired table can now conflict with such a transaction; repairing the row or dropping the table resumes it.
-
-**Unchanged.** A transaction whose outcome commits with a copy follows the publications at its commit, as it does with `two_phase = false`.

@@ -51,6 +51,9 @@ func (w *copyWriter) queueTablePositions() {
 	if w.sequencer.GetSettings().Generation == 0 {
 		w.store.ID.QueueTablePositionReset(w.writer.Conn)
 	}
+	if w.lastDepartureLSN != 0 { // the copy has the rows of the transactions whose verdicts it passes
+		w.store.ID.QueueResentTransaction(w.writer.Conn, 0)
+	}
 	if w.header.PrepareLSN == 0 {
 		return
 	}

@@ -46,6 +46,7 @@ type Filter struct {
 	changeDescriber
 	routeCache
 	openEntry
+	resendState
 
 	isFixed   bool   // Schema messages do not change state
 	stableLSN pg.LSN // the end of the last entry for which MayAffectOtherTables holds, or 0
@@ -55,9 +56,6 @@ type Filter struct {
 
 	handleRowBlock RowBlockHandler // may be nil
 	isNarrowed     map[pg.OID]bool // see ReportRejectedChanges
-
-	deliveryHistory DeliveryHistory
-	departureSlices map[*schema.State]*slice // of the results of DeliveryHistory.ReadDepartureState
 
 	mergedTuple entry.Tuple // scratch space
 }
@@ -172,7 +170,9 @@ func (f *Filter) Process(dst, messages []byte) ([]byte, error) {
 			dst, err = f.processRow(dst, message)
 		case kind == entry.MessageBegin:
 			f.isUnproven = f.IsPublicationOverdue != nil && f.LacksPublication()
-			dst, err = f.processBegin(dst, message)
+			if dst, err = f.processBegin(dst, message); err == nil && f.deliveryHistory != nil {
+				f.findResentLSN()
+			}
 		case kind == entry.MessageEnd:
 			dst, err = f.processEnd(dst)
 		case kind == entry.MessageChangedTables:

@@ -13,16 +13,71 @@ type DeliveryHistory interface {
 	ReadDepartureState(prepareLSN pg.LSN, target pg.OID) (*schema.State, error)
 }
 
+// resendState is what a filter needs to deliver a prepared transaction by the rules of its PREPARE.
+type resendState struct {
+	deliveryHistory DeliveryHistory
+	takePrepareLSN  func(commitLSN pg.LSN) pg.LSN // see SetHeldDeliveryHistory
+	resentLSN       pg.LSN                        // of the open entry's PREPARE, or 0 if the present rules apply
+	heldDepartures  map[pg.OID]heldDeparture
+	departureSlices map[*schema.State]*slice
+}
+
+// heldDeparture is the entry of a held stream in which a target has left the slice, and the state before it.
+type heldDeparture struct {
+	lsn   pg.LSN
+	state *schema.State
+}
+
 // SetDeliveryHistory takes nil unless the input is Prepare entries that precede the filter's state.
 func (f *Filter) SetDeliveryHistory(history DeliveryHistory) {
-	f.deliveryHistory, f.departureSlices = history, map[*schema.State]*slice{}
+	f.resendState = resendState{deliveryHistory: history, heldDepartures: map[pg.OID]heldDeparture{}, departureSlices: map[*schema.State]*slice{}}
+}
+
+// SetHeldDeliveryHistory is for the entries after position that a held stream skips. takePrepareLSN is called once for each Commit
+// entry, and returns the LSN of the Prepare entry whose contents that has, or 0.
+func (f *Filter) SetHeldDeliveryHistory(history DeliveryHistory, position pg.LSN, takePrepareLSN func(commitLSN pg.LSN) pg.LSN) {
+	f.SetDeliveryHistory(history)
+	f.stableLSN, f.takePrepareLSN = position, takePrepareLSN
+}
+
+// findResentLSN follows a Begin message.
+func (f *Filter) findResentLSN() {
+	if f.resentLSN = f.getHeader().LSN; f.takePrepareLSN == nil {
+		return
+	}
+	if f.resentLSN = f.takePrepareLSN(f.resentLSN); f.resentLSN >= f.stableLSN {
+		f.resentLSN = 0
+	} else if f.resentLSN != 0 {
+		f.discardRoutes()
+	}
+}
+
+// recordHeldDepartures takes the result of listDepartedTables. A transaction that alters the slice follows its own change.
+func (f *Filter) recordHeldDepartures(departures []schema.TableChange) {
+	if f.takePrepareLSN == nil || !MayAffectOtherTables(f.details.previousState, f.details.change, f.publications) {
+		return
+	}
+	header := f.getHeader()
+	f.stableLSN, f.resentLSN = header.EndLSN, 0
+	for _, departure := range departures {
+		if departure.StillExists {
+			f.heldDepartures[departure.GetTableOID()] = heldDeparture{lsn: header.LSN, state: f.details.previousState}
+		}
+	}
+}
+
+func (f *Filter) readDepartureState(target pg.OID) (*schema.State, error) {
+	if departure := f.heldDepartures[target]; departure.lsn > f.resentLSN {
+		return departure.state, nil
+	}
+	return f.deliveryHistory.ReadDepartureState(f.resentLSN, target)
 }
 
 // restorePreparedRoute gives a Prepare entry that is sent again the target and the actions with which it was sent before.
 // Any other change of a target's rules requires a copy, and so does one that makes it fully published.
 func (f *Filter) restorePreparedRoute(r *route) (*route, error) {
 	switch {
-	case f.deliveryHistory == nil, f.details.change != nil && f.isAlteredByEntry(r.input.OID): // see checkVerdict
+	case f.resentLSN == 0, f.details.change != nil && f.isAlteredByEntry(r.input.OID): // see checkVerdict
 		return r, nil
 	case r.target == nil && !r.passesRows():
 		return f.restoreDepartedTarget(r)
@@ -39,7 +94,7 @@ func (f *Filter) restoreDepartedTarget(r *route) (*route, error) {
 		return r, nil
 	}
 	for _, ancestor := range listAncestors(f.state, relation) {
-		state, err := f.deliveryHistory.ReadDepartureState(f.getHeader().LSN, ancestor.Table.OID)
+		state, err := f.readDepartureState(ancestor.Table.OID)
 		if err != nil {
 			return nil, err
 		} else if state == nil {
@@ -49,7 +104,8 @@ func (f *Filter) restoreDepartedTarget(r *route) (*route, error) {
 		if f.departureSlices[state] == nil {
 			f.departureSlices[state] = newLazySlice(state, f.publications)
 		}
-		if member, isPublished := f.departureSlices[state].findMember(r.input.OID); isPublished && member.target.Table.OID == ancestor.Table.OID {
+		member, isPublished := f.departureSlices[state].findMember(r.input.OID)
+		if isPublished && member.target.Table.OID == ancestor.Table.OID && (f.takePrepareLSN == nil || !f.isAwaitingCopy(member.target)) {
 			return f.restorePreparedActions(member.target.newRoute(member.source, r.input, false), *state)
 		}
 	}
@@ -61,7 +117,7 @@ func (f *Filter) restorePreparedActions(r *route, state schema.State) (*route, e
 	if r.target.IsFullyPublished {
 		return r, nil
 	}
-	delivered, err := f.deliveryHistory.ReadDeliveredState(f.getHeader().LSN, r.target.Table.OID)
+	delivered, err := f.deliveryHistory.ReadDeliveredState(f.resentLSN, r.target.Table.OID)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +129,7 @@ func (f *Filter) restorePreparedActions(r *route, state schema.State) (*route, e
 	}
 	target, source := *r.target, r.source
 	target.actionFilters, source.Actions = rules.actionFilters, rules.Actions
-	restored := target.newRoute(source, r.input, f.details.change == nil)
+	restored := target.newRoute(source, r.input, f.details.change == nil && f.takePrepareLSN == nil)
 	restored.target = r.target // processTruncate groups routes by this pointer
 	if f.details.replaced != nil {
 		restored.widenBound(f.details.replaced.byOID[r.target.Table.OID])

@@ -100,7 +100,9 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 	if err != nil {
 		return dst, err
 	}
-	changes := append(f.listDepartedTables(change, effect.replaced), f.describeParentChanges(effect)...)
+	changes := f.listDepartedTables(change, effect.replaced)
+	f.recordHeldDepartures(changes)
+	changes = append(changes, f.describeParentChanges(effect)...)
 	if f.getEntryKind() == entry.CommitPrepared && f.VisitStates != nil && !f.LacksPublication() && slices.ContainsFunc(changes, f.isUnpublishedByEntry) {
 		dst = f.appendHold(dst, schema.TableName{}, "a prepared transaction has removed a table from a publication")
 	}

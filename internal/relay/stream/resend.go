@@ -10,7 +10,7 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// deliveryHistory implements publication.DeliveryHistory for ascending prepare LSNs.
+// deliveryHistory implements publication.DeliveryHistory.
 type deliveryHistory struct {
 	ctx            context.Context
 	options        *Options
@@ -19,8 +19,8 @@ type deliveryHistory struct {
 	positionStates map[pg.LSN]*schema.State
 
 	// Nearby Prepare entries share one read of the log unless the slice may have changed between them.
-	preparedState *schema.State
-	stableEndLSN  pg.LSN // up to which preparedState has the publications that are in force
+	preparedState                *schema.State
+	stableStartLSN, stableEndLSN pg.LSN // between which preparedState has the publications that are in force
 }
 
 func (o *Options) newDeliveryHistory(ctx context.Context, endLSN pg.LSN) *deliveryHistory {
@@ -35,10 +35,10 @@ func (h *deliveryHistory) ReadDeliveredState(prepareLSN pg.LSN, target pg.OID) (
 	if copyLSN := h.positions[target].CopyLSN; copyLSN > prepareLSN {
 		return h.readState(copyLSN)
 	}
-	if prepareLSN <= h.stableEndLSN {
+	if h.stableStartLSN <= prepareLSN && prepareLSN <= h.stableEndLSN {
 		return h.preparedState, nil
 	}
-	h.preparedState, h.stableEndLSN = nil, min(prepareLSN+changelog.MaxScanDistance, h.endLSN)
+	h.preparedState, h.stableStartLSN, h.stableEndLSN = nil, prepareLSN, min(prepareLSN+changelog.MaxScanDistance, h.endLSN)
 	err := h.options.visitStates(h.ctx, prepareLSN, h.stableEndLSN, func(visited *schema.State) {
 		if h.preparedState != nil {
 			h.stableEndLSN = prepareLSN

@@ -119,7 +119,17 @@ func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, exc
 	isSkipped := map[pg.LSN]bool{}
 	unskipped := newSelector(func(header *entry.Header) bool { return !isSkipped[header.LSN] }, contents)
 	p.connectFilter(ctx, filter, unskipped)
+	prepareLSNs := map[pg.LSN]pg.LSN{} // of the verdicts that the filter has yet to see
+	if p.IsTwoPhase {
+		filter.SetHeldDeliveryHistory(p.newDeliveryHistory(ctx, endLSN), p.Position, func(commitLSN pg.LSN) pg.LSN {
+			defer delete(prepareLSNs, commitLSN)
+			return prepareLSNs[commitLSN]
+		})
+	}
 	err = source.readUntil(ctx, endLSN, newSelector(func(header *entry.Header) bool {
+		if p.IsTwoPhase && header.Kind == entry.CommitPrepared {
+			prepareLSNs[header.LSN] = header.PrepareLSN
+		}
 		if header.Kind != entry.Heartbeat && (slices.Contains(p.SkippedLSNs, header.LSN) || slices.Contains(p.SkippedLSNs, header.PrepareLSN)) {
 			isSkipped[header.LSN] = true
 		}
