@@ -10,6 +10,7 @@
 
 - For a table that is not fully published, the entry has the actions at its PREPARE, or at that table's last copy if that is later.
 - It keeps its rows of a table that has left since, under the schema of the departure. That excludes a table that awaited a copy then, or that the subscriber has dropped or given to another subscription.
+- A publication that is missing at the position, as during a rename, does not stop an entry that had it at its PREPARE.
 - A paused copy applies the same rules to each transaction whose verdict it passes, unless that transaction alters a publication itself. The filter notes the departures within the pause.
 - Such a transaction records its XID, so that `pgfanout.has_later_rows` does not take its rows for local ones when the table returns.
 

@@ -79,9 +79,9 @@ func (f *Filter) restorePreparedRoute(r *route) (*route, error) {
 	switch {
 	case f.resentLSN == 0, f.details.change != nil && f.isAlteredByEntry(r.input.OID): // see checkVerdict
 		return r, nil
-	case r.target == nil && !r.passesRows():
+	case r.target == nil:
 		return f.restoreDepartedTarget(r)
-	case r.target == nil || f.isAwaitingCopy(r.target):
+	case f.isAwaitingCopy(r.target):
 		return r, nil
 	}
 	return f.restorePreparedActions(r, *f.state)
@@ -109,7 +109,20 @@ func (f *Filter) restoreDepartedTarget(r *route) (*route, error) {
 			return f.restorePreparedActions(member.target.newRoute(member.source, r.input, false), *state)
 		}
 	}
-	return r, nil
+	return f.omitUnpublishedTable(r)
+}
+
+// omitUnpublishedTable removes the failure for a missing publication from a route, if that existed at the PREPARE without the table.
+func (f *Filter) omitUnpublishedTable(r *route) (*route, error) {
+	if !f.LacksPublication() || resolveRules(f.state, f.publications, r.input.OID) != nil {
+		return r, nil
+	}
+	f.details.isUsed, f.details.hasOwnRoutes = true, true
+	delivered, err := f.deliveryHistory.ReadDeliveredState(f.resentLSN, r.input.OID)
+	if err == nil && CheckPublications(delivered, f.publications) == nil && resolveRules(delivered, f.publications, r.input.OID) == nil {
+		r = &route{id: r.id, input: r.input}
+	}
+	return r, err
 }
 
 // restorePreparedActions takes the state from which r was derived.
