@@ -11,3 +11,6 @@ Found by an independent test of durability, by a model: `durability/damaged_key_
 **Test.** `TestKeySetDetectsDamage` flips every bit.
 
 **Cost.** 8 bytes for each spilled key.
+
+**The same mistake in `verify`,** which that test found by reading: a damaged key in its file of candidates names another row, and so can hide a difference.
+Each key now has a checksum, and a mismatch fails the command (`TestKeyFileDetectsDamage`). It was shown on the file alone, not with servers.

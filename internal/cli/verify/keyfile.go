@@ -8,19 +8,25 @@ import (
 	"math"
 	"os"
 	"strings"
+
+	"pgfanout/internal/base/codec"
 )
 
 const (
 	maxBatchKeyCount = 50000
 	maxBatchSize     = 8 << 20
+	checksumLength   = 8
 )
 
-// keyFile is a queue of keys in an unlinked temporary file. Keys are text, so NUL separates them.
+// keyFile is a queue of keys in an unlinked temporary file. Keys are text, so NUL separates them. Each
+// follows the hexadecimal checksum of all keys up to it.
 type keyFile struct {
 	file     *os.File
 	writer   *bufio.Writer
 	reader   *bufio.Reader
 	keyCount int
+
+	writtenChecksum, readChecksum uint32
 }
 
 func newKeyFile() (*keyFile, error) {
@@ -38,20 +44,32 @@ func (f *keyFile) close() { _ = f.file.Close() } // the contents are no longer n
 
 func (f *keyFile) add(key string) error {
 	f.keyCount++
-	_, err := f.writer.WriteString(key + "\x00")
+	f.writtenChecksum = codec.UpdateChecksum(f.writtenChecksum, []byte(key))
+	_, err := f.writer.WriteString(formatChecksum(f.writtenChecksum) + key + "\x00")
 	return err
 }
 
 // rewind ends the calls of add, and makes readKey start at the first key.
 func (f *keyFile) rewind() error {
 	f.reader = bufio.NewReader(io.NewSectionReader(f.file, 0, math.MaxInt64))
+	f.readChecksum = 0
 	return f.writer.Flush()
 }
 
 func (f *keyFile) readKey() (string, error) {
-	key, err := f.reader.ReadString(0)
-	return strings.TrimSuffix(key, "\x00"), err
+	record, err := f.reader.ReadString(0)
+	if err != nil {
+		return "", err
+	}
+	record = strings.TrimSuffix(record, "\x00")
+	key := record[min(checksumLength, len(record)):]
+	if f.readChecksum = codec.UpdateChecksum(f.readChecksum, []byte(key)); !strings.HasPrefix(record, formatChecksum(f.readChecksum)) {
+		return "", errors.New("a temporary file of keys in TMPDIR is damaged: checksum mismatch")
+	}
+	return key, nil
 }
+
+func formatChecksum(checksum uint32) string { return fmt.Sprintf("%0*x", checksumLength, checksum) }
 
 // forEachKey passes all keys to visit, in the order of add.
 func (f *keyFile) forEachKey(visit func(key string) error) error {
