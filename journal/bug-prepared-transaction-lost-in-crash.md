@@ -10,7 +10,7 @@
 
 A transaction that is prepared after a crash commits only on evidence that it was never lost. The applier records the subscriber's last checkpoint and the end of its WAL, five times a second. There are three kinds of evidence:
 
-- Its XID is older than a complete checkpoint, which the loss excludes. The server must be on the recorded timeline, or have been promoted from it by its last recovery.
+- Its XID is older than a complete checkpoint, which the loss excludes. The server must be on the recorded timeline, or have been promoted from it by its last recovery. No checkpoint is recorded during a `pg_basebackup`, whose recovery starts from an earlier one (`resend/restored_backup_commits_prepared_without_rows`).
 - The server has recovered only once, and not as a standby. `pg_stat_recovery_prefetch` counts the block references that the last recovery replayed. If those do not fit between the recorded LSN and the end of that recovery, it began before that LSN, and so no recovery had completed in between.
 - The WAL from the recorded LSN to the end of the last recovery has no shutdown checkpoint and no end of recovery, one of which precedes every start as a primary. That of a switchover, which is the last record, is exempt. This also holds for a promoted standby. It needs `pg_read_binary_file`, and segments that no checkpoint has removed yet.
 
@@ -35,4 +35,4 @@ On a promoted standby it stays prepared while it is in doubt, and is replaced wh
 
 **Cost.** A manual rollback directly before a crash is undone instead of reported. On PostgreSQL 17 and 18 the applier updates one row five times a second while it applies. At first it also did so after every checkpoint of an idle server, which then skipped none. Intact transactions are briefly unprepared after two starts without an applier. Without the third kind of evidence, they also are after one crash if `recovery_prefetch` is off or if a large part of the replayed WAL was written while no applier ran. After a failover without it, the commits of the transactions since the last checkpoint restart the session, and lose the slot if that has meanwhile released their PREPARE at a limit. `--force` commits an unproven transaction as it is.
 
-**Open.** The first kind is no proof for a server that lost the transaction in its recovery from a backup, stayed on its timeline, and then crashed before an applier connected. No script shows that.
+**Open.** The first kind is no proof for a server that lost the transaction in its recovery from a backup that `pg_stat_progress_basebackup` of the primary did not show, stayed on its timeline, and then recovered again before an applier connected. No script shows that.

@@ -76,6 +76,7 @@ func (s *Store) recordRecovery(ctx context.Context) error {
 
 // RecordCheckpoint stores the evidence with which ListUnproven exempts transactions after a later crash. Unless
 // isApplying, it does so only while the recorded checkpoint does not exempt one that is prepared.
+// It records no checkpoint during a base backup, whose recovery would start from an earlier one.
 func (id ID) RecordCheckpoint(ctx context.Context, conn *pgx.Conn, isApplying bool) error {
 	var isNeeded bool
 	err := conn.QueryRow(ctx, "SELECT "+losesPreparesSQL+` AND current_setting('max_prepared_transactions') <> '0'
@@ -89,7 +90,9 @@ func (id ID) RecordCheckpoint(ctx context.Context, conn *pgx.Conn, isApplying bo
 	batch.Queue("SELECT set_config('synchronous_commit', 'off', true)") // an earlier row is only weaker evidence
 	batch.Queue(`INSERT INTO pgfanout.checkpoints
 		SELECT $1, checkpoint_xid, pg_current_wal_insert_lsn(), `+sqlconn.TimelineExpression+`
-		FROM pg_control_checkpoint() latest, CAST((split_part(latest.next_xid, ':', 1)::int8 << 32) + split_part(latest.next_xid, ':', 2)::int8 AS int8) checkpoint_xid
+		FROM pg_control_checkpoint() latest, CAST(CASE
+			WHEN EXISTS (TABLE pg_stat_progress_basebackup) THEN coalesce((SELECT next_xid FROM pgfanout.checkpoints WHERE subscription_id = $1), 0)
+			ELSE (split_part(latest.next_xid, ':', 1)::int8 << 32) + split_part(latest.next_xid, ':', 2)::int8 END AS int8) checkpoint_xid
 		WHERE NOT `+hasCrashedSQL+` AND NOT EXISTS (SELECT FROM pgfanout.checkpoints
 			WHERE subscription_id = $1 AND next_xid = checkpoint_xid AND timeline = `+sqlconn.TimelineExpression+`
 				AND pg_current_wal_insert_lsn() - wal_lsn BETWEEN 0 AND $2::int4)
