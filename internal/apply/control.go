@@ -21,6 +21,7 @@ type controlConnection struct {
 	activity         *activity
 	// lastDepartureLSN is above the Prepare entries that can have rows of a retired table.
 	lastDepartureLSN pg.LSN
+	isDeparted       map[pg.OID]bool // the publisher's OIDs of such tables
 }
 
 // runWithTimeout runs queries on the connection. They outlast the session's cancellation, which would

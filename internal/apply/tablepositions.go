@@ -18,7 +18,9 @@ import (
 // loadTablePositions returns the records that concern the unresolved Prepare entries of sequencer.
 func (c *controlConnection) loadTablePositions(ctx context.Context, sequencer *order.Sequencer) ([]protocol.TablePosition, error) {
 	positions, err := c.store.ListTablePositions(ctx, sequencer.GetState().GetRestartLSN(sequencer.ListAdopted()))
+	c.isDeparted = map[pg.OID]bool{}
 	for _, position := range positions {
+		c.isDeparted[position.OID] = position.DepartureLSN != 0
 		c.lastDepartureLSN = max(c.lastDepartureLSN, position.DepartureLSN)
 	}
 	return positions, err
@@ -38,6 +40,7 @@ func (w *entryWriter) recordDepartures(changes []*schema.TableChange) error {
 		if change.After != nil || !change.StillExists || slices.ContainsFunc(w.sequencer.GetSettings().CopyTables, isPending) {
 			continue
 		}
+		w.isDeparted[change.GetTableOID()] = true
 		if lsn, hasUnresolvedPrepare := getPosition(); hasUnresolvedPrepare {
 			if err := w.store.RecordDeparture(w.sessionContext, change.GetTableOID(), lsn); err != nil {
 				return err

@@ -256,7 +256,8 @@ func (w *entryWriter) getTable(id schema.TableID) (*target.Table, error) {
 	case err != nil:
 	case changed != nil:
 		err = w.queryTransaction(func() error { return w.activateChangedTable(descriptor, changed) })
-	case w.hasEarlyLocks || w.schema.isInChangedTree(descriptor.source): // another connection could wait for the entry's lock
+	case w.hasEarlyLocks || w.schema.isInChangedTree(descriptor.source), // another connection could wait for the entry's lock
+		w.isDeparted[descriptor.source.OID] && len(w.schema.changedTables) > 0: // or lack its change of a shared type
 		err = w.queryTransaction(func() error { return w.activateTable(descriptor, true) })
 	case w.hasRunTriggers():
 		err = w.activateAfterTriggers(descriptor)

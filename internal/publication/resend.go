@@ -2,6 +2,7 @@ package publication
 
 import (
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
 
@@ -9,8 +10,8 @@ import (
 type DeliveryHistory interface {
 	// ReadDeliveredState returns a state with the publications under which it has last received an entry's rows of a target.
 	ReadDeliveredState(prepareLSN pg.LSN, target pg.OID) (*schema.State, error)
-	// ReadDepartureState returns the last state in which it has received a target that has left the slice since an entry, or nil.
-	ReadDepartureState(prepareLSN pg.LSN, target pg.OID) (*schema.State, error)
+	// ReadDeparture returns the zero value unless a target has left the slice since an entry.
+	ReadDeparture(prepareLSN pg.LSN, target pg.OID) (Departure, error)
 }
 
 // resendState is what a filter needs to deliver a prepared transaction by the rules of its PREPARE.
@@ -18,19 +19,16 @@ type resendState struct {
 	deliveryHistory DeliveryHistory
 	takePrepareLSN  func(commitLSN pg.LSN) pg.LSN // see SetHeldDeliveryHistory
 	resentLSN       pg.LSN                        // of the open entry's PREPARE, or 0 if the present rules apply
-	heldDepartures  map[pg.OID]heldDeparture
-	departureSlices map[*schema.State]*slice
-}
-
-// heldDeparture is the entry of a held stream in which a target has left the slice, and the state before it.
-type heldDeparture struct {
-	lsn   pg.LSN
-	state *schema.State
+	heldDepartures  map[pg.OID]Departure
+	heldNames       map[schema.TableName][]pg.OID // the relations that the entries of a held stream have described under each name
+	departedTargets map[pg.OID]*Table             // the results of buildDepartedTarget
 }
 
 // SetDeliveryHistory takes nil unless the input is Prepare entries that precede the filter's state.
 func (f *Filter) SetDeliveryHistory(history DeliveryHistory) {
-	f.resendState = resendState{deliveryHistory: history, heldDepartures: map[pg.OID]heldDeparture{}, departureSlices: map[*schema.State]*slice{}}
+	f.resendState = resendState{
+		deliveryHistory: history, heldDepartures: map[pg.OID]Departure{}, heldNames: map[schema.TableName][]pg.OID{}, departedTargets: map[pg.OID]*Table{},
+	}
 }
 
 // SetHeldDeliveryHistory is for the entries after position that a held stream skips. takePrepareLSN is called once for each Commit
@@ -45,32 +43,13 @@ func (f *Filter) findResentLSN() {
 	if f.resentLSN = f.getHeader().LSN; f.takePrepareLSN == nil {
 		return
 	}
-	if f.resentLSN = f.takePrepareLSN(f.resentLSN); f.resentLSN >= f.stableLSN {
+	if f.getEntryKind() != entry.Commit { // a heartbeat can have the LSN of the next commit
+		f.resentLSN = 0
+	} else if f.resentLSN = f.takePrepareLSN(f.resentLSN); f.resentLSN >= f.stableLSN {
 		f.resentLSN = 0
 	} else if f.resentLSN != 0 {
 		f.discardRoutes()
 	}
-}
-
-// recordHeldDepartures takes the result of listDepartedTables. A transaction that alters the slice follows its own change.
-func (f *Filter) recordHeldDepartures(departures []schema.TableChange) {
-	if f.takePrepareLSN == nil || !MayAffectOtherTables(f.details.previousState, f.details.change, f.publications) {
-		return
-	}
-	header := f.getHeader()
-	f.stableLSN, f.resentLSN = header.EndLSN, 0
-	for _, departure := range departures {
-		if departure.StillExists {
-			f.heldDepartures[departure.GetTableOID()] = heldDeparture{lsn: header.LSN, state: f.details.previousState}
-		}
-	}
-}
-
-func (f *Filter) readDepartureState(target pg.OID) (*schema.State, error) {
-	if departure := f.heldDepartures[target]; departure.lsn > f.resentLSN {
-		return departure.state, nil
-	}
-	return f.deliveryHistory.ReadDepartureState(f.resentLSN, target)
 }
 
 // restorePreparedRoute gives a Prepare entry that is sent again the target and the actions with which it was sent before.
@@ -85,31 +64,6 @@ func (f *Filter) restorePreparedRoute(r *route) (*route, error) {
 		return r, nil
 	}
 	return f.restorePreparedActions(r, *f.state)
-}
-
-// restoreDepartedTarget takes a route without a target.
-func (f *Filter) restoreDepartedTarget(r *route) (*route, error) {
-	relation, exists := f.state.Relations.Find(r.input.OID)
-	if !exists {
-		return r, nil
-	}
-	for _, ancestor := range listAncestors(f.state, relation) {
-		state, err := f.readDepartureState(ancestor.Table.OID)
-		if err != nil {
-			return nil, err
-		} else if state == nil {
-			continue
-		}
-		f.details.isUsed, f.details.hasOwnRoutes = true, true
-		if f.departureSlices[state] == nil {
-			f.departureSlices[state] = newLazySlice(state, f.publications)
-		}
-		member, isPublished := f.departureSlices[state].findMember(r.input.OID)
-		if isPublished && member.target.Table.OID == ancestor.Table.OID && (f.takePrepareLSN == nil || !f.isAwaitingCopy(member.target)) {
-			return f.restorePreparedActions(member.target.newRoute(member.source, r.input, false), *state)
-		}
-	}
-	return f.omitUnpublishedTable(r)
 }
 
 // omitUnpublishedTable removes the failure for a missing publication from a route, if that existed at the PREPARE without the table.

@@ -29,7 +29,7 @@ type Table struct {
 	actionFilters      map[schema.Action][]RowFilter
 	isListed           bool                 // as in schema.TableChange
 	inheritance        []schema.Inheritance // set only by ResolveSlice
-	state              *schema.State        // set only by ResolveSlice
+	state              *schema.State        // set only by ResolveSlice and buildDepartedTarget
 	hasColumnList      bool
 	hasStoredGenerated bool
 	columnListErr      error

@@ -13,15 +13,17 @@ import (
 // ListTablePositions returns the records that concern a Prepare entry at or above minLSN. It omits the departure of a table
 // that the subscriber has dropped, or that another subscription writes.
 func (s *Store) ListTablePositions(ctx context.Context, minLSN pg.LSN) ([]protocol.TablePosition, error) {
-	rows, _ := s.Conn.Query(ctx, `SELECT publisher_oid, copy_lsn, CASE WHEN departure_lsn > $2 AND publisher_oid = ANY (ARRAY(
-			SELECT latest.publisher_oid FROM pgfanout.replicated_tables r, pgfanout.get_ownership($1, r.table_oid) latest
-			WHERE r.subscription_id = $1 AND CASE WHEN latest.state = 'retired'
-				THEN EXISTS (SELECT FROM pg_class WHERE oid = r.table_oid) AND pgfanout.find_other_writer($1, r.table_oid) IS NULL END))
-			THEN departure_lsn ELSE 0 END
-		FROM pgfanout.table_positions WHERE subscription_id = $1 AND greatest(copy_lsn, departure_lsn) > $2`, s.ID, int64(minLSN)) // CollectRows returns the error
+	rows, _ := s.Conn.Query(ctx, `WITH positions AS (SELECT * FROM pgfanout.table_positions WHERE subscription_id = $1 AND greatest(copy_lsn, departure_lsn) > $2),
+		retired AS MATERIALIZED (SELECT DISTINCT ON (latest.publisher_oid) latest.publisher_oid, r.table_oid
+			FROM pgfanout.replicated_tables r, pgfanout.get_ownership($1, r.table_oid) latest
+			WHERE r.subscription_id = $1 AND latest.state = 'retired' AND EXISTS (SELECT FROM positions WHERE departure_lsn > $2)
+			ORDER BY latest.publisher_oid, latest.id DESC)
+		SELECT publisher_oid, copy_lsn, CASE WHEN relname IS NULL THEN 0 WHEN pgfanout.find_other_writer($1, table_oid) IS NULL THEN departure_lsn ELSE 0 END,
+			(SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text
+		FROM positions LEFT JOIN retired USING (publisher_oid) LEFT JOIN pg_class ON oid = table_oid`, s.ID, int64(minLSN)) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (position protocol.TablePosition, err error) {
 		var copyLSN, departureLSN int64
-		err = row.Scan(&position.OID, &copyLSN, &departureLSN)
+		err = row.Scan(&position.OID, &copyLSN, &departureLSN, &position.RetiredName.Namespace, &position.RetiredName.Name)
 		position.CopyLSN, position.DepartureLSN = pg.LSN(copyLSN), pg.LSN(departureLSN)
 		return position, err
 	})

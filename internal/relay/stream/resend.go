@@ -8,6 +8,7 @@ import (
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
 )
 
 // deliveryHistory implements publication.DeliveryHistory.
@@ -48,11 +49,13 @@ func (h *deliveryHistory) ReadDeliveredState(prepareLSN pg.LSN, target pg.OID) (
 	return h.preparedState, err
 }
 
-func (h *deliveryHistory) ReadDepartureState(prepareLSN pg.LSN, target pg.OID) (*schema.State, error) {
-	if departureLSN := h.positions[target].DepartureLSN; departureLSN > prepareLSN {
-		return h.readState(departureLSN)
+func (h *deliveryHistory) ReadDeparture(prepareLSN pg.LSN, target pg.OID) (publication.Departure, error) {
+	position := h.positions[target]
+	if position.DepartureLSN <= prepareLSN {
+		return publication.Departure{}, nil
 	}
-	return nil, nil
+	state, err := h.readState(position.DepartureLSN)
+	return publication.Departure{State: state, LSN: position.DepartureLSN, Name: position.RetiredName.ToSchema()}, err
 }
 
 func (h *deliveryHistory) readState(lsn pg.LSN) (_ *schema.State, err error) {
