@@ -1,4 +1,4 @@
-# Rows that exchanged all published values exchanged their subscriber-only ones (open for a lost slot)
+# Rows that exchanged all published values exchanged their subscriber-only ones (open for `resync`)
 
 **Found by** an independent test of known limits, by a model (`known/unlogged_key_exchange_moves_local_values`). The same case before a `resync`
 was a recorded limit of [an earlier fix](bug-copy-pairs-unrelated-rows.md).
@@ -16,16 +16,15 @@ needed, and in a paused stream any such value needs `resync --table`.
 
 **Cost.** A table with subscriber-only values needs a confirmation after each `SET LOGGED`, also if rows were only added.
 
-**Failed attempt for `resync`** (`resync_pairs_equal_rows`). A confirmation at every subscriber-only value stopped each `resync` of an append-only table with a column
-for the arrival time, and failed the fault campaign. It rested on the wrong guess that a `resync` never has the log of the skipped changes.
+**Open.** A `resync` still pairs rows that are equal in all published columns (`resync_pairs_equal_rows`). One fix is to
+require its confirmation at every subscriber-only value. That was built and undone: it stopped each `resync` of an append-only table with a column for the arrival time,
+and failed the fault campaign.
 
-**Fix for `resync`.** If the subscriber has columns of its own, the command has a relay scan the log from the former position before it releases the slot, and the applier
-continues that scan before each snapshot. A table in which an UPDATE has changed a key needs the confirmation at any subscriber-only value. The last two scenarios of `exchanged_rows.txt` show it.
+**Second attempt** (85c0a842). The command had a relay scan the skipped log, and a table in which an UPDATE had changed a key needed the confirmation. That passed the script,
+and was undone. It did nothing for a lost slot (`VARIANT=lost`), which is the usual cause of a `resync`. It read the whole backlog, and also stopped for a key of another row, one outside
+the slice, and a rolled-back PREPARE. An exact version must send the released keys through the row filter, and stop only at a stored row that has one.
 
-**Cost for `resync`.** That command reads its backlog once. An updated key needs the confirmation even if its row is outside the slice, has no such value, or its PREPARE was rolled back.
-So do all tables after a transaction that takes over 5 s to read. There is a new request, and the table `pgfanout.skipped_key_updates`.
-
-**Open** (`VARIANT=lost`). Without that log, equal rows are still paired. So are those that a rewrite, or a DELETE and an INSERT, have exchanged. The `xmin` of the publisher's rows was
-rejected as evidence: the applier knows neither the subtransactions that it has applied nor the transactions that were open at its position. The publisher's update counters do not survive a crash or failover.
+**Rejected.** The `xmin` of the publisher's rows is no evidence, because the applier knows neither the subtransactions that it has applied nor the transactions that were open at its position.
+The publisher's update counters do not survive a crash or failover.
 
 **Limit.** Retired values alone do not stop; see [their record](bug-key-conversion-moves-retired-values.md).

@@ -71,9 +71,6 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		return cmp.Or(err, errRestart)
 	}
 	defer sqlconn.Close(conn)
-	if err = s.continueKeyScan(conn); err != nil {
-		return err
-	}
 	// A pool may have no more connections than the least number of writers, so conn counts as one.
 	if sqlconn.IsPooled(conn.PgConn()) {
 		s.maxConnectionCount = max(1, s.maxConnectionCount-1)

@@ -57,9 +57,6 @@ func resyncSubscription(ctx context.Context, output console, cfg *config.Config,
 	if err := released.requireUnpromotedTargets(ctx); err != nil && !isForced {
 		return fmt.Errorf("%w; a copy would erase them, so nothing was changed; pass --force to erase them", err)
 	}
-	if err := relays.CallAny(func(client *protocol.Client) error { return released.RecordKeyUpdates(ctx, client, subscription.Name) }); err != nil {
-		output.printf("the copy cannot use the change log to find updated keys: %v\n", err) // a resync must work without that log
-	}
 	if err := relays.CallAny(func(client *protocol.Client) error { return client.ResetSlot(ctx, subscription.Name) }); err != nil {
 		return fmt.Errorf("reset the slot: %w", err)
 	}

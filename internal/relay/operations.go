@@ -85,10 +85,6 @@ func (o operation) describeRoots(ctx context.Context, request protocol.TargetsRe
 	return stream.DescribeRoots(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN)
 }
 
-func (o operation) scanKeyUpdates(ctx context.Context, request protocol.KeyUpdatesRequest) (protocol.KeyUpdates, error) {
-	return stream.ScanKeyUpdates(ctx, o.log, o.subscription.Publications, request.LSN)
-}
-
 func (o operation) readOrigins(ctx context.Context, _ protocol.SlotRequest) ([]protocol.TableOrigins, error) {
 	return querySlice(ctx, o, slicequery.ReadOrigins)
 }

@@ -60,7 +60,6 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathDropSlot:     s.newSlotHandler(s.administrator.dropSlot),
 		"POST " + protocol.PathAdoptSlot:    newOperationHandler(s, operation.adoptSlot),
 		"POST " + protocol.PathPosition:     newOperationHandler(s, operation.checkAdmission),
-		"POST " + protocol.PathKeyUpdates:   newOperationHandler(s, operation.scanKeyUpdates),
 		"POST " + protocol.PathTargets:      newOperationHandler(s, operation.listTargets),
 		"POST " + protocol.PathRoots:        newOperationHandler(s, operation.describeRoots),
 		"POST " + protocol.PathVerdicts:     newOperationHandler(s, operation.findVerdicts),

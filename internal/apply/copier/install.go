@@ -205,7 +205,7 @@ func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Tabl
 	generator := target.NewCopyGenerator(destination).WithDefaults(history.DefaultColumns, history.DefaultValues)
 	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), destination); {
 	case r.policy.IsInitial && history.IsReplicated && history.HasLocalColumns && !history.HasPairingConsent:
-		return generator.GetResyncCheckSQL(rows, r.policy.StoreID.GetPairingConsentSQL(), slices.Contains(history.UpdatedKeyOIDs, table.source.OID))
+		return generator.GetResyncCheckSQL(rows, r.policy.StoreID.GetPairingConsentSQL())
 	case r.policy.IsRequested(table.source.Name):
 	case (history.IsRetired || table.isRecreated) && history.HasLocalColumns && !table.isSuccessor:
 		return generator.GetReturnCheckSQL()

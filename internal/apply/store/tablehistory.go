@@ -24,21 +24,12 @@ type TableHistory struct {
 	PublisherOID      pg.OID // of the table from which the rows came, or 0
 	HasLocalColumns   bool   // the subscription has neither written nor created them
 	HasPairingConsent bool   // see GetPairingConsentSQL
-	// UpdatedKeyOIDs lists the publisher's tables in which an UPDATE that the pending resync skips has changed a key.
-	UpdatedKeyOIDs []pg.OID
 	// DefaultColumns lists the columns whose default is a constant of a built-in type, and DefaultValues those constants as SQL.
 	DefaultColumns, DefaultValues []string
 }
 
-// formatLocalColumnCondition returns the SQL for TableHistory.HasLocalColumns of the subscription $1.
-func formatLocalColumnCondition(tableSQL string) string {
-	return fmt.Sprintf(`EXISTS (SELECT FROM pg_attribute WHERE attrelid = %[1]s AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
-		AND attnum <> ALL (ARRAY(SELECT attnum FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND table_oid = %[1]s AND recorded_oid = %[1]s
-			UNION ALL SELECT attnum FROM pgfanout.created_columns WHERE table_oid = %[1]s)))`, tableSQL)
-}
-
 // Bits 1, 2 and 4 of tgtype mean FOR EACH ROW, BEFORE and INSERT.
-var tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
+const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
 	EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)
 		OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2)))
 			AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired')
@@ -52,9 +43,10 @@ var tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
 	EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent AND relkind = 'r' WHERE inhparent = $2),
 	coalesce((SELECT min(extcondition[array_position(extconfig, $2)]) FROM pg_extension), ''),
 	coalesce((pgfanout.get_ownership($1, $2)).publisher_oid, 0),
-	` + formatLocalColumnCondition("$2") + `,
-	EXISTS (SELECT FROM pgfanout.pairing_consents WHERE subscription_id = $1),
-	(SELECT publisher_oids FROM pgfanout.skipped_key_updates WHERE subscription_id = $1), defaults.*
+	EXISTS (SELECT FROM pg_attribute WHERE attrelid = $2 AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+		AND attnum <> ALL (ARRAY(SELECT attnum FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND table_oid = $2 AND recorded_oid = $2
+			UNION ALL SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $2))),
+	EXISTS (SELECT FROM pgfanout.pairing_consents WHERE subscription_id = $1), defaults.*
 FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state,
 	(SELECT array_agg((SELECT attname::text FROM pg_attribute WHERE attrelid = $2 AND attnum = adnum)), array_agg(pg_get_expr(adbin, 0))
 		FROM pg_attrdef WHERE adrelid = $2 AND adbin ~ '^(\{FUNCEXPR [^{]*:funcformat 2 [^{]*|\{RELABELTYPE :arg )*\{CONST :consttype \d{1,4} ') defaults`
@@ -115,8 +107,7 @@ func (id ID) GetPairingConsentSQL() string {
 	return fmt.Sprintf("INSERT INTO pgfanout.pairing_consents VALUES (%d) ON CONFLICT DO NOTHING", id)
 }
 
-// QueueConsentReset queues the statements that undo GetPairingConsentSQL and AddKeyUpdates.
+// QueueConsentReset queues the statement that undoes GetPairingConsentSQL.
 func (id ID) QueueConsentReset(conn *pipeline.Conn) {
 	conn.Queue("DELETE FROM pgfanout.pairing_consents WHERE subscription_id = $1::int8", int64(id))
-	conn.Queue("DELETE FROM pgfanout.skipped_key_updates WHERE subscription_id = $1::int8", int64(id))
 }

@@ -22,16 +22,10 @@ func (t CopyGenerator) GetSuccessionCheckSQL(rows string) string {
 const pairingRemedy = "delete the subscriber's rows to discard these values, or request a copy, which pairs the rows by their keys"
 
 // GetResyncCheckSQL is GetSuccessionCheckSQL for a resync of all tables, which an operator confirms with consentSQL.
-// With hasKeyUpdates, equal rows may have exchanged their keys, so any unpublished value fails.
-func (t CopyGenerator) GetResyncCheckSQL(rows, consentSQL string, hasKeyUpdates bool) string {
-	newCause := func(reason string) *failure.Error {
-		return failure.New(failure.CodeSubscriberSchema, "%s have values in subscriber-only columns, and a resync cannot tell whether their keys were changed or reused; "+
-			"repeat such changes on the subscriber, and then confirm that all tables pair their rows by the present keys", reason).WithTable(t.Source.Name).WithRepairSQL(consentSQL)
-	}
-	if hasKeyUpdates && len(t.unpublishedColumns) > 0 {
-		return t.formatRefusal(newCause("the publisher has updated keys, its rows"), t.formatLocalValueCondition())
-	}
-	return t.formatDifferenceCheck(rows, newCause("its rows differ from those that"))
+func (t CopyGenerator) GetResyncCheckSQL(rows, consentSQL string) string {
+	return t.formatDifferenceCheck(rows, failure.New(failure.CodeSubscriberSchema, "its rows differ from those that have values in subscriber-only columns, and a resync "+
+		"cannot tell whether their keys were changed or reused; repeat such changes on the subscriber, and then confirm that all tables pair their rows by the present keys").
+		WithRepairSQL(consentSQL))
 }
 
 // GetReturnCheckSQL returns a statement that fails if a table whose key changes are unknown has an unpublished value, or "".
