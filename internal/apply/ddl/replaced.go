@@ -51,11 +51,11 @@ func ReadReplacedDependents(ctx context.Context, records *store.Store, subject S
 	if err != nil {
 		return nil, err
 	}
-	ownerships, err := records.ReadOwnerships(ctx, store.ClassRelation, oids...)
+	retiredOIDs, err := records.SelectRetiredIndexes(ctx, oids)
 	for _, dependent := range dependents {
 		// The rebuilt index of a partition gets the first free name, which can be that of a dropped one.
 		isRebuilt, isDropped := slices.Contains(rebuiltOIDs, dependent.OID), slices.Contains(droppedOIDs, dependent.OID)
-		if isRebuilt || isDropped || ownerships[dependent.OID].State == store.ObjectRetired {
+		if isRebuilt || isDropped || slices.Contains(retiredOIDs, dependent.OID) {
 			replaced = append(replaced, ReplacedDependent{dependent, subject, isRebuilt && !isDropped})
 		}
 	}

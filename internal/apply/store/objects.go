@@ -106,8 +106,17 @@ func (id ID) GetOwnershipSQL(class ObjectClass, sqlName string, ownership Owners
 
 // GetIndexRetirementSQL returns the statement that retires the relation sqlName if that is a non-unique index of table.
 func (id ID) GetIndexRetirementSQL(table pg.OID, sqlName string) string {
-	return id.GetOwnershipSQL(ClassRelation, sqlName, Ownership{State: ObjectRetired}) +
-		fmt.Sprintf(" AND (SELECT indrelid = %d AND NOT indisunique FROM pg_catalog.pg_index WHERE indexrelid = object)", table)
+	return fmt.Sprintf("INSERT INTO pgfanout.retired_indexes SELECT %d, indrelid, indexrelid FROM pg_catalog.pg_index "+
+		"WHERE indexrelid = pg_catalog.to_regclass(%s) AND indrelid = %d AND NOT indisunique", id, pg.QuoteLiteral(sqlName), table)
+}
+
+// isRetiredIndexSQL is the condition that the subscription $1 has retired the index of a row of pg_index.
+const isRetiredIndexSQL = "EXISTS (SELECT FROM pgfanout.retired_indexes WHERE (subscription_id, table_oid, index_oid) = ($1, indrelid, indexrelid) OFFSET 0)"
+
+// SelectRetiredIndexes returns those of oids that GetIndexRetirementSQL has recorded.
+func (s *Store) SelectRetiredIndexes(ctx context.Context, oids []pg.OID) (retiredOIDs []pg.OID, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT ARRAY(SELECT indexrelid FROM pg_index WHERE indexrelid = ANY ($2) AND "+isRetiredIndexSQL+")", s.ID, oids).Scan(&retiredOIDs)
+	return retiredOIDs, err
 }
 
 // GetTableClaimSQL returns the statement that makes a table the counterpart of a table of the publisher, unless it already is.
@@ -122,6 +131,6 @@ func (s *Store) ListRetiredIndexes(ctx context.Context, table pg.OID) (names []s
 	err = s.Conn.QueryRow(ctx, `WITH RECURSIVE tree (member) AS (SELECT $2::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
 		SELECT ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid
 			WHERE indrelid = ANY (ARRAY(TABLE tree UNION SELECT pg_partition_ancestors($2::oid)::oid)) AND NOT relispartition
-				AND (pgfanout.get_ownership($1, indexrelid)).state = 'retired' ORDER BY 1)`, s.ID, table).Scan(&names)
+				AND `+isRetiredIndexSQL+` ORDER BY 1)`, s.ID, table).Scan(&names)
 	return names, err
 }
