@@ -39,7 +39,6 @@ type Pairing struct {
 	wasUnlogged       bool
 	hasUpdates        bool // rows were updated before the rewrite
 	isConfirmed       bool
-	isKeyComputed     bool // see hasComputedKey
 	hasDroppedColumns bool // by the rewrite's transaction; they may have told rows apart
 	// The other fields hold, as SQL, the values that both versions of a row have.
 	keyValues, unconvertedValues, convertedValues []string
@@ -103,7 +102,7 @@ func IdentifyRewrite(messageChanges []*schema.TableChange) (source store.SourceE
 func (t *Table) PlanPairing(change *schema.TableChange, rewrite store.SourceExpression, request store.RewriteRequest) Pairing {
 	key := t.listKeyColumns(change)
 	pairing := Pairing{KeyState: t.getKeyState(change, key), KeptColumns: t.ListKeptColumns(change), hasDroppedColumns: len(change.DroppedColumns) > 0}
-	pairing.wasUnlogged, pairing.isKeyComputed = change.Rewrite.WasUnlogged, hasComputedKey(change, key)
+	pairing.wasUnlogged = change.Rewrite.WasUnlogged
 	kept := pairing.KeptColumns[0]
 	pairing.ConsentSQL = store.GetExpressionConsentSQL(kept.OwnerOID, rewrite)
 	pairing.RequestSQL = request.GetRecordSQL(kept.OwnerOID)
@@ -140,19 +139,6 @@ func (t *Table) PlanPairing(change *schema.TableChange, rewrite store.SourceExpr
 // isConverted reports whether a USING clause may have computed a column. A change log before version 3 shows only changed types.
 func isConverted(change *schema.TableChange, after schema.Column) bool {
 	return slices.Contains(change.Rewrite.ConvertedColumns, after.Number) || hasChangedType(change, after)
-}
-
-// hasComputedKey reports whether only a USING clause for an integer column of key can have caused a rewrite. Its purpose is then to
-// renumber rows, whereas one for another type usually normalizes the values, and may change none.
-func hasComputedKey(change *schema.TableChange, key []schema.Column) bool {
-	if len(change.Rewrite.ConvertedColumns) == 0 || change.Before == nil || change.Before.Definition == nil || change.After.Definition == nil ||
-		!slices.Equal(change.Before.Definition.GeneratedColumns, change.After.Definition.GeneratedColumns) {
-		return false
-	}
-	return !slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool {
-		isIntegerKey := slices.Contains(key, after) && slices.Contains(integerTypes, after.Type.Name)
-		return change.IsColumnNew(after.Number) || hasChangedType(change, after) || isConverted(change, after) && !isIntegerKey
-	})
 }
 
 // formatComparedValue gives a number the same text in every scale.
@@ -261,7 +247,7 @@ func formatDigest(values []string) string {
 // would give other values. It evaluates unpairedSQL if a row with values has vanished while another has appeared, or if
 // the uncertain rows of a group have different values. It evaluates ambiguousSQL if rows with different values have the same
 // listConstantValues. No value shows whether those have moved, and neither does their order, which differs between servers.
-// Retired columns would stop a conversion that changes no key, so they count only after hasComputedKey, in rows whose order differs.
+// Retired columns do not count there, because a conversion that changes no key would stop too.
 func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, unpairedSQL, ambiguousSQL string) string {
 	formatInsert := func(names []string, values, source string) string {
 		list := ""
@@ -281,9 +267,6 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 		}
 		if source == previous && p.KeyState != KeyUnchanged {
 			items = append(items, formatDigest(p.listConstantValues())+" AS previous_constant")
-		}
-		if p.isKeyComputed {
-			items = append(items, "row_number() OVER (ORDER BY ctid) AS "+prefix+"_position")
 		}
 		if matchValues == nil {
 			items[0] = "NULL::bytea AS digest" // matches no row
@@ -320,11 +303,6 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 	}
 	if p.KeyState != KeyUnchanged && !p.isConfirmed && localValues != nil {
 		isAmbiguous = "EXISTS (SELECT FROM paired WHERE is_previous GROUP BY previous_constant" + formatHaving(localValues) + " AND count(DISTINCT digest) > 1)"
-	}
-	if p.KeyState != KeyUnchanged && !p.isConfirmed && p.isKeyComputed {
-		const rankSQL = "rank() OVER (PARTITION BY previous_constant ORDER BY "
-		isAmbiguous += " OR EXISTS (SELECT FROM (SELECT *, " + rankSQL + "previous_position) <> " + rankSQL + "staged_position) AS has_moved" +
-			" FROM paired WHERE is_previous AND is_staged) ranked WHERE has_moved GROUP BY previous_constant" + having + ")"
 	}
 	return "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
 		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), strings.Join(slices.Concat(values, keptValues), ", "), "paired WHERE is_previous AND is_staged") + ")" +
