@@ -284,7 +284,7 @@ func (e tableClaimer) retireMember(root *ddl.Table, removal schema.Removal) erro
 	if err := e.retireTable(partition, removal.OID); err != nil {
 		return err
 	} else if e.mode != config.SchemaChangesAll {
-		return partitionEditor(e).detachRestrictiveMember(partition)
+		return partitionEditor(e).detachRestrictiveMember(partition, removal)
 	}
 	if hasRows, err := e.hasMatchingRows(partition, "true"); hasRows || err != nil {
 		return err

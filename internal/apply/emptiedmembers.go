@@ -76,8 +76,9 @@ const isRestrictiveSQL = `SELECT EXISTS (SELECT FROM pg_inherits JOIN pg_partiti
 
 // detachRestrictiveMember detaches an emptied member whose own partitions or constraints could reject the rows that the publisher's
 // default partition now takes. A missing privilege or a foreign key leaves it attached.
-func (e partitionEditor) detachRestrictiveMember(member *ddl.Table) error {
-	if e.mode == config.SchemaChangesNone {
+func (e partitionEditor) detachRestrictiveMember(member *ddl.Table, removal schema.Removal) error {
+	// A member that may return must follow the column changes of its root meanwhile.
+	if e.mode == config.SchemaChangesNone || removal.Kind != schema.RemovalDropped || removal.IsWithdrawn {
 		return nil
 	}
 	var isRestrictive bool
