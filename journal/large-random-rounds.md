@@ -45,3 +45,16 @@ Repair SQL for a missing privilege still runs the change before the whole entry.
 
 This mode is slow, and does not stall. Its cases run one after another, and each comparison reads the tables of all earlier cases.
 Seeds 1700000 and 1700001 passed together in 7 min 39 s on an overloaded machine, at 29 to 72 s for every ten cases from the tenth on.
+
+## Stops must have a cause
+
+A plain round now accepts a stop only after a successful statement on that table in that phase, and a hierarchy round only in a case that has retired a column. That exposed these:
+
+| Seed | Stop | Result |
+|---|---|---|
+| 940001 | A returning table has subscriber-only values | Right: a column that was renamed outside the slice is retired. |
+| 930002, `--copies` | A duplicate key in a copy into an empty table | Right. The round checks that the slice has the duplicate, and drops the key. |
+| 910106, `--hierarchies` | A replaced table has subscriber-only values | [An open bug](bug-swap-after-added-column-blocks.md) |
+
+Release 0.3.0 fails `TestRandomSwaps`, `TestRandomSubscriberLayouts`, `TestRandomPublicationChangesAndPreparedTransactions` and
+`TestRandomFailoverBesideLaggingRelay`, each with rows that differ. It passed six of the campaign's `fail-over-beside-lagging-relay`, whose load leaves no slice idle.

@@ -207,13 +207,15 @@ func (r *hierarchyRound) waitUntilAppliedOrRepaired(ctx context.Context, lsn pg.
 	return errors.Join(err, stopErr)
 }
 
-var droppedColumnPattern = regexp.MustCompile(`DROP (amount|c\d+)`)
+// retirementPattern matches a dropped column, or an added one whose table is then replaced. The stop after the latter is
+// the open bug schema/swap_after_added_column_blocks.
+var retirementPattern = regexp.MustCompile(`(?s)DROP (amount|c\d+)|ADD c\d+ .*DROP TABLE \S+; ALTER TABLE`)
 
 // isCausedBy reports whether message matches stopPattern, and names a case that has retired a column and has
 // a statement which matches statementPattern.
 func (r *hierarchyRound) isCausedBy(message, stopPattern, statementPattern string) bool {
 	return regexp.MustCompile(stopPattern).MatchString(message) && slices.ContainsFunc(r.cases, func(c *hierarchyCase) bool {
-		return c.namespace == caseIndexPattern.FindString(message) && slices.ContainsFunc(c.log, droppedColumnPattern.MatchString) &&
+		return c.namespace == caseIndexPattern.FindString(message) && retirementPattern.MatchString(c.formatSQL()) &&
 			slices.ContainsFunc(c.log, regexp.MustCompile(statementPattern).MatchString)
 	})
 }
