@@ -17,5 +17,8 @@ deferred the detachment until after the copy (`trees/referenced_emptied_partitio
 **Test.** `testbed/compat/testdata/entering_partitions.txt`.
 
 **Cost.** With `schema_changes = "none"`, or an applier that does not own the parent, such a switch stops with repair SQL even if the partition is still empty.
-Rows that the subscriber has inserted into the partition leave the parent with it (`trees/switch_to_leaves_detaches_loaded_partition`, open). No record tells them from the stream's, and one would
-cost a statement in each transaction on a root with an emptied partition.
+So does one during which the publisher changes a row of that partition.
+
+**Regression.** At first, rows that the subscriber had inserted into the partition silently left the parent with it (`trees/switch_to_leaves_detaches_loaded_partition`, from an
+independent test of this fix, by a model). The entry now stops, with the detachment as repair SQL, unless the parent has each of those rows again after the copy.
+A record of their writer was rejected, because it would cost a statement in each transaction on a root with an emptied partition.

@@ -59,7 +59,7 @@ func (w *entryWriter) completeHierarchies() error {
 				}
 			}
 		}
-		return nil
+		return partitionEditor(editor).requireCopiedMembers()
 	})
 }
 

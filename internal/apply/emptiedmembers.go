@@ -60,12 +60,56 @@ func (e partitionEditor) detachRemovedMember(parent *parentTable, table *ddl.Tab
 			"the subscriber-only columns %s when they are copied to another partition; the detached table keeps those", table.Name, ddl.JoinIdentifiers(names)).
 			WithTable(member.Name), member)
 	}
+	if err = e.trackDetachedMember(parent, table, member); err != nil {
+		return err
+	}
 	// The rows of the entry may already need the range, so the statement cannot follow them.
 	if err = e.detachFormerPartition(member, false); err != nil || !slices.Contains(e.schema.referencedPartitions, oid) {
 		return err
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the publisher has removed it from %s, and a foreign key of the subscriber references rows that must be copied to "+
 		"another partition; drop that key until the copy has ended", table.Name).WithTable(member.Name)
+}
+
+// detachedMember is a table with rows that detachRemovedMember has detached.
+type detachedMember struct {
+	table, parent *ddl.Table
+	// unmatchedRowsSQL selects the rows of table whose published values parent lacks.
+	unmatchedRowsSQL string
+}
+
+// trackDetachedMember precedes the detachment of member from table.
+func (e partitionEditor) trackDetachedMember(parent *parentTable, table, member *ddl.Table) error {
+	var hasRows bool
+	var bound string
+	err := e.store.Conn.QueryRow(e.sessionContext, "SELECT pgfanout.has_partition_rows($1::oid, $2::oid, 'true') OR EXISTS (SELECT FROM pgfanout.list_descendants($2::oid) "+
+		"WHERE pgfanout.has_partition_rows($1::oid, member, 'true')), coalesce(pg_get_partition_constraintdef($2::oid), 'true')", table.OID, member.OID).Scan(&hasRows, &bound)
+	if !hasRows {
+		return err
+	}
+	var names []string
+	for _, column := range parent.change.After.Table.Columns {
+		names = append(names, column.Name)
+	}
+	e.schema.detachedMembers = append(e.schema.detachedMembers, detachedMember{member, table,
+		fmt.Sprintf("SELECT pg_catalog.concat(ROW(%s)) FROM %s EXCEPT ALL SELECT pg_catalog.concat(ROW(%[1]s)) FROM %[3]s WHERE %s",
+			ddl.JoinIdentifiers(names), member.Name.Quote(), table.Name.Quote(), bound)})
+	return err
+}
+
+// requireCopiedMembers follows the entry's rows and attachments. Only the copy of a row proves that the subscriber has not written it.
+func (e partitionEditor) requireCopiedMembers() error {
+	for _, member := range e.schema.detachedMembers {
+		var mayHaveLocalRows bool
+		err := e.store.Conn.QueryRow(e.sessionContext, "SELECT pgfanout.may_have_matching_rows($1::oid, $2)", member.parent.OID, member.unmatchedRowsSQL).Scan(&mayHaveLocalRows)
+		if err != nil {
+			return err
+		} else if mayHaveLocalRows {
+			return e.addDetachRepair(failure.New(failure.CodeSubscriberSchema, "the publisher has removed it from %s, where another partition needs its range, and it has rows "+
+				"that may be the subscriber's own; the detached table keeps those", member.parent.Name).WithTable(member.table.Name), member.table)
+		}
+	}
+	return nil
 }
 
 // isRestrictiveSQL selects whether the partition $1 is beside a default partition, and can reject a row that its parent accepts.

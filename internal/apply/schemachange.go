@@ -27,6 +27,7 @@ type schemaState struct {
 	// referencedPartitions and droppedPartitions have the subscriber's tables that a foreign key keeps from being
 	// detached and dropped before the end of the entry.
 	referencedPartitions, droppedPartitions []pg.OID
+	detachedMembers                         []detachedMember
 	// suspendedDependents has the objects that executeConversion has dropped.
 	suspendedDependents []ddl.ReplacedDependent
 	// formerGeneratedColumns has those that have followed DROP EXPRESSION, and so hold no values of the subscriber's own.

@@ -230,3 +230,11 @@ BEGIN
     PERFORM pgfanout.accept_partition(member) FROM pgfanout.list_descendants(root)
     WHERE condition = 'true' AND pgfanout.get_partition_state(member) = 'shared';
 END $$;
+
+-- has_matching_rows for a query that DDL may have invalidated, or that the role may not run. The result is then true.
+CREATE OR REPLACE FUNCTION pgfanout.may_have_matching_rows(queried regclass, query text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN pgfanout.has_matching_rows(queried, query);
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception THEN
+    RETURN true;
+END $$;
