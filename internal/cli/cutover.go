@@ -283,7 +283,7 @@ func (p *promotion) checkOpenTransactions(ctx context.Context) error {
 }
 
 // listOpenWriters returns the writers of tables and, if includesDDL, the transactions that hold a lock of any DDL. A prepared one
-// counts only if it has locked one of the slice's publications or schemas; checkInDoubt finds its changes of the present slice.
+// counts only if it has locked or updated one of the slice's publications or schemas; checkInDoubt finds its changes of the present slice.
 func (p *promotion) listOpenWriters(ctx context.Context, tables []pg.OID, includesDDL bool) ([]openWriter, error) {
 	publications, err := publication.EncodeNames(p.publisher.State, p.subscription.Publications)
 	if err != nil {
@@ -300,6 +300,7 @@ func (p *promotion) listOpenWriters(ctx context.Context, tables []pg.OID, includ
 					OR $2 AND pid IS NOT NULL AND (locktype = 'relation' AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock') OR locktype = 'object' AND classid = 'pg_publication'::regclass)
 					OR $2 AND pid IS NULL AND locktype = 'object' AND (classid, objid) IN (SELECT tableoid, oid FROM pg_publication WHERE pubname = ANY ($3)
 						UNION ALL SELECT 'pg_namespace'::regclass::oid, pnnspid FROM pg_publication_namespace JOIN pg_publication p ON p.oid = pnpubid WHERE pubname = ANY ($3))))
-		GROUP BY pid, virtualtransaction HAVING count(database) > 0 AND count(transactionid) > 0 ORDER BY pid`, tables, includesDDL, publications) // CollectRows returns the error
+		GROUP BY pid, virtualtransaction HAVING count(database) > 0 AND count(transactionid) > 0
+			OR $2 AND bool_or(transactionid IN (SELECT xmax FROM pg_publication WHERE pubname = ANY ($3))) ORDER BY pid`, tables, includesDDL, publications) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[openWriter])
 }

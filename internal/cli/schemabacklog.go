@@ -65,6 +65,9 @@ func (b schemaBacklog) waitForBacklog(ctx context.Context) ([]publication.Table,
 	} else if err != nil || progress.Generation == 0 {
 		return nil, err
 	}
+	if needsResync := b.collector.CheckPublications(ctx, b.subscription) != nil; needsResync {
+		return nil, nil
+	}
 	lsn, err := resolveLSN(ctx, b.collector.Config, lsnFlag{})
 	if err != nil {
 		return nil, err
@@ -101,7 +104,8 @@ func (b schemaBacklog) waitForBacklog(ctx context.Context) ([]publication.Table,
 	} else if err != nil {
 		return nil, errors.Join(err, waitErr)
 	}
-	return (&published.Publisher{State: states.Start}).ResolveTargets(b.subscription)
+	targets, _ := (&published.Publisher{State: states.Start}).ResolveTargets(b.subscription) // a publication may be missing there
+	return targets, nil
 }
 
 // requireSameNames fails if the publisher has renamed or replaced a table or column of appliedTargets.

@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Promise: P5, I1: a slot shows lost only until resync, and wait then awaits the copy.
+# Trigger: the subscriber's database is emptied, so its running applier is refused. The printed resync is followed by wait.
+#   CONTROL=1 lets the applier connect before wait.
+# Expected: wait exits with 0 after the copy.
+# Actual: wait exits with 3 at once, and advises the resync that has just succeeded.
+# Cause (inferred): the applier's last report has no generation, so it counts for the new slot too. waitForPosition
+#   (cli/status/wait.go) outlasts only a loss that the relay reports.
+. "$(dirname "$0")/../lib.sh"
+start_servers
+query_publisher "CREATE TABLE parcel (id int PRIMARY KEY); INSERT INTO parcel VALUES (1); CREATE PUBLICATION p FOR TABLE parcel"
+start_replication
+for attempt in 1 2 3; do
+  stop_applier
+  query_subscriber "DROP SCHEMA pgfanout CASCADE; DROP TABLE parcel" 2>/dev/null || fail_setup "empty the database"
+  start_applier
+  wait_until 10 has_state lost || fail_setup "the empty database is not refused"
+  sleep 2
+  "$PGFANOUT" resync s || fail_setup resync
+  if is_control; then wait_until 20 has_state streaming; fi
+  wait_for_subscriber 20 || { record_fault "attempt $attempt: $(cat wait.log)"; break; }
+done
+exit_with_result
