@@ -10,4 +10,4 @@
 
 **Test.** `cutover/promote_ignores_prepared_publish_option.sh`.
 
-**Cost.** None. By the code, the same statement in a released savepoint is still overlooked, because that XID has no lock; this was not tested.
+**Cost.** None. The variant `savepoint` is open, because the XID of a released savepoint has no lock.

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Promise: A4, A5, K6: the script of verify --schema adds the sequences of defaults, and promote advances them.
 # Trigger: defaults name their sequences in strings, and the slice lacks another table of the schema. CONTROL=1 publishes that too.
+#   VARIANT=nested calls the function from the body of another.
 # Expected: the promoted subscriber continues with the publisher's next values, and has no unrelated sequence.
 # Actual: promote prints "ready for writes", and an INSERT fails: relation "code_sequence" does not exist.
 # Cause: cli/schemadiff finds the sequences of a default in pg_depend, which has nothing for the body of a PL/pgSQL function.
@@ -14,6 +15,8 @@ CREATE TABLE parcel (code text PRIMARY KEY DEFAULT generate_code(), number int D
 CREATE PUBLICATION p FOR TABLE parcel;
 SQL
 is_control && query_publisher "ALTER PUBLICATION p ADD TABLE other"
+[ "${VARIANT:-}" != nested ] || is_control || query_publisher "CREATE FUNCTION get_code() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN generate_code(); END';
+  ALTER TABLE parcel ALTER code SET DEFAULT get_code()"
 start_replication
 "$PGFANOUT" verify s --schema >missing.sql || query_subscriber <missing.sql || fail_setup "schema script"
 query_publisher "INSERT INTO parcel DEFAULT VALUES"
