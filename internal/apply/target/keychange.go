@@ -54,7 +54,7 @@ func (t CopyGenerator) GetKeyChangeSQL(change entry.KeyChange, isForced bool) st
 			return "pg_catalog.concat(" + pg.QuoteLiteral(text) + "::" + column.intermediateType + ")::" + column.baseType
 		}
 		formatComparison := func(text string) string {
-			return " AND " + column.name + " " + column.equalityOperator + " " + formatValue(text) + "::" + column.storedType
+			return " AND " + column.name + "::" + column.baseType + " " + column.equalityOperator + " " + formatValue(text) + "::" + column.storedType
 		}
 		hasOldKey += formatComparison(value.Old)
 		hasNewKey += formatComparison(value.New)

@@ -27,7 +27,7 @@ func NewCopyGenerator(table *Table) CopyGenerator { return CopyGenerator{Table: 
 func (t CopyGenerator) HasTriggers() bool { return t.definition.relation.HasTriggers }
 
 // formatColumns joins format over the given columns. Its arguments are a column's name, index, equality operator,
-// base type, stored type and collation.
+// base type, stored type and collation. The server resolves no operator for a domain over an enum, so operands need the base type.
 func (t *Table) formatColumns(indexes []int, format, separator string) string {
 	items := make([]string, len(indexes))
 	for position, index := range indexes {
@@ -129,7 +129,7 @@ func (m *merge) listStatements() (statements []string) {
 	var isSameKey string
 	if m.Key != nil {
 		addStatement(m.buildKeyCheck())
-		isSameKey = m.formatColumns(m.Key, "t.%[1]s %[3]s s.pgfanout_%[2]d", " AND ") + m.formatExtraCondition("t.%[1]s")
+		isSameKey = m.formatColumns(m.Key, "t.%[1]s::%[4]s %[3]s s.pgfanout_%[2]d::%[4]s", " AND ") + m.formatExtraCondition("t.%[1]s")
 	} else if len(m.keyColumns) > 0 {
 		isSameKey = m.formatUnenforcedKeyCondition()
 	}

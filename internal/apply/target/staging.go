@@ -88,7 +88,7 @@ func (t CopyGenerator) GetKeyTableSQL(name string, keyColumns []int) string {
 // It also compares bytes, because the subscriber's operator can equate keys that the publisher's does not.
 func (t CopyGenerator) GetKeyDeletionSQL(name string, keyColumns []int) string {
 	return fmt.Sprintf("DELETE FROM %s t USING %s s WHERE %s AND record_image_eq(ROW(%s), ROW(%s))", t.name, name,
-		t.formatColumns(keyColumns, "t.%[1]s %[3]s s.%[1]s", " AND "), t.formatColumns(keyColumns, "t.%[1]s", ", "), t.formatColumns(keyColumns, "s.%[1]s", ", "))
+		t.formatColumns(keyColumns, "t.%[1]s::%[4]s %[3]s s.%[1]s::%[4]s", " AND "), t.formatColumns(keyColumns, "t.%[1]s", ", "), t.formatColumns(keyColumns, "s.%[1]s", ", "))
 }
 
 // IsSwappable reports whether the table is empty, and can be dropped for another with the same definition.

@@ -64,7 +64,7 @@ func (t CopyGenerator) GetKeyReuseSQL(change entry.KeyChange, isForced bool) str
 	condition := pg.FormatAnyNotNull(t.unpublishedColumns)
 	for _, value := range change.Columns {
 		if index := t.Source.FindColumn(value.Name); index >= 0 {
-			condition += t.formatColumns([]int{index}, " AND t.%[1]s %[3]s ", "") + pg.QuoteLiteral(value.Old) + "::" + t.Columns[index].storedType
+			condition += t.formatColumns([]int{index}, " AND t.%[1]s::%[4]s %[3]s ", "") + pg.QuoteLiteral(value.Old) + "::" + t.Columns[index].storedType
 		}
 	}
 	cause := failure.New(failure.CodeCopyRequired, "a new row has the key of one that may be from a removed partition, and would receive the values of its "+
