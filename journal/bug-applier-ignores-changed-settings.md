@@ -6,9 +6,9 @@
 
 **Cause.** The applier read its table once, while relays and commands follow the file.
 
-**Fix.** Each session reloads `ignored_logical_slots`, `"keep"`, and a `schema_changes` that replaces `"all"`. An entry with DDL or a copy reads the file first, and restarts the session if it retains more.
+**Fix.** Each session reloads `ignored_logical_slots`, `"keep"`, and a `schema_changes` that replaces `"all"`. An entry with DDL or a copy reads the file first, and restarts the session if one of the last two has changed.
 
-**Rejected.** A periodic reload, which leaves an interval in which rows are deleted. Following both directions, because a partly written file could lack the key.
+**Rejected.** A periodic reload, which leaves an interval in which rows are deleted. Following both directions, because a partly written file could lack the key. Comparing with the current value instead of that at the start: an independent test, by a model, changed `"all"` to `"none"` and back, and the applier stayed blocked.
 
 **Test.** `procedures/applier_ignores_keep_setting.sh` and `operations/applier_ignores_exempted_slot.sh`.
 

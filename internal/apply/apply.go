@@ -53,6 +53,8 @@ type applier struct {
 	logger       *slog.Logger
 	progress     *statusTracker
 	relay        *relayClient
+	// initialSubscription is subscription before any reloadSubscription.
+	initialSubscription *config.Subscription
 
 	epoch              store.Epoch
 	claimedEpochs      chan store.Epoch // passes epoch to watchEpochs, once a relay has admitted a stream
@@ -83,7 +85,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		return err
 	}
 	a := &applier{
-		config: cfg, subscription: subscription, logger: logger, progress: newStatusTracker(name),
+		config: cfg, subscription: subscription, initialSubscription: subscription, logger: logger, progress: newStatusTracker(name),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))), claimedEpochs: make(chan store.Epoch, 1),
 	}
 	a.lockTimeouts.getAppliedLSN = a.progress.getAppliedLSN
@@ -114,7 +116,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 	untriedRelayCount := 0 // since the last refusal of a relay
 	for {
 		start := time.Now()
-		a.subscription, _ = reloadSubscription(a.config.Path, a.subscription)
+		a.subscription, _ = a.reloadSubscription()
 		err := a.runSession(ctx)
 		if ctx.Err() != nil {
 			return nil

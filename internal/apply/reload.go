@@ -4,10 +4,11 @@ import (
 	"pgfanout/internal/config"
 )
 
-// reloadSubscription returns current with the changes of the file that must not wait for the applier's restart: ignored_logical_slots,
-// and those that retain data. It follows none that deletes data, because the file may be incomplete while it is being written.
-func reloadSubscription(path string, current *config.Subscription) (next *config.Subscription, retainsMore bool) {
-	cfg, err := config.Load(path)
+// reloadSubscription returns the subscription with the changes of the file that must not wait for the applier's restart. They never
+// delete more data than the settings at its start, and neither does an absent key, because the file may be partly written.
+func (a *applier) reloadSubscription() (next *config.Subscription, hasChangedRetention bool) {
+	current := a.subscription
+	cfg, err := config.Load(a.config.Path)
 	if err != nil {
 		return current, false
 	}
@@ -17,10 +18,10 @@ func reloadSubscription(path string, current *config.Subscription) (next *config
 	}
 	next = new(*current)
 	next.IgnoredLogicalSlots = configured.IgnoredLogicalSlots
-	if configured.KeepsPartitions() {
+	if !a.initialSubscription.KeepsPartitions() && configured.RemovedPartitions != "" {
 		next.RemovedPartitions = configured.RemovedPartitions
 	}
-	if current.GetSchemaChanges() == config.SchemaChangesAll && configured.SchemaChanges != "" {
+	if a.initialSubscription.GetSchemaChanges() == config.SchemaChangesAll {
 		next.SchemaChanges = configured.SchemaChanges
 	}
 	return next, next.RemovedPartitions != current.RemovedPartitions || next.SchemaChanges != current.SchemaChanges
@@ -28,7 +29,7 @@ func reloadSubscription(path string, current *config.Subscription) (next *config
 
 // requireCurrentSettings precedes an entry that can delete the subscriber's data. The next session reloads the settings.
 func (a *applier) requireCurrentSettings() error {
-	if _, retainsMore := reloadSubscription(a.config.Path, a.subscription); retainsMore {
+	if _, hasChangedRetention := a.reloadSubscription(); hasChangedRetention {
 		return errRestart
 	}
 	return nil

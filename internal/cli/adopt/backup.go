@@ -52,10 +52,12 @@ func (a *adopter) resolveBackupTargets(ctx context.Context) error {
 		if err := present.Check(); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(targets, func(earlier publication.Table) bool {
-			return earlier.Table.Name == present.Table.Name || earlier.Table.OID == present.Table.OID
-		}) {
+		if slices.ContainsFunc(targets, func(earlier publication.Table) bool { return earlier.Table.OID == present.Table.OID }) {
 			continue
+		}
+		// The applier would create it beside the backup's table.
+		if earlier, exists := states.Start.Relations.Find(present.Table.OID); exists && earlier.Table.Name != present.Table.Name {
+			return fmt.Errorf("table %s was published and renamed after %s", present.Table.Name, a.LSN)
 		}
 		if oid, _, err := published.FindSubscriberTable(ctx, a.Store.Conn, present.Table.Name); oid == present.Table.OID {
 			targets = append(targets, present)
