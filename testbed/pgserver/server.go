@@ -192,6 +192,10 @@ func (s *Server) Start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// PostgreSQL refuses to start if another process has received the ID in a killed postmaster's lock file.
+	if err := os.RemoveAll(s.getLockPath()); err != nil {
+		return err
+	}
 	postmaster, err := process.Start(process.Options{
 		Path: filepath.Join(s.BinaryDirectory, "postgres"), Arguments: []string{"-D", s.DataDirectory},
 		Environment: environment, Directory: "/", LogPath: s.LogPath, Credential: credential, ParentDeathSignal: syscall.SIGQUIT,
@@ -213,9 +217,11 @@ func (s *Server) Start(ctx context.Context) error {
 	return nil
 }
 
+func (s *Server) getLockPath() string { return filepath.Join(s.DataDirectory, "postmaster.pid") }
+
 // isReady reads the status line of postmaster.pid.
 func (s *Server) isReady(postmaster *process.Process) bool {
-	content, _ := os.ReadFile(filepath.Join(s.DataDirectory, "postmaster.pid")) // absent at first
+	content, _ := os.ReadFile(s.getLockPath()) // absent at first
 	lines := strings.Split(string(content), "\n")
 	if len(lines) < 8 || lines[0] != strconv.Itoa(postmaster.GetPID()) {
 		return false

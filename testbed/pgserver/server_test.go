@@ -2,6 +2,8 @@ package pgserver
 
 import (
 	"context"
+	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -54,6 +56,18 @@ func TestPromotedStandbyHasSynchronousCommit(t *testing.T) {
 	requireNoError(t, standby.Promote(t.Context()))
 	requireNoError(t, standby.Exec(t.Context(), "postgres", "INSERT INTO item VALUES (2)"))
 	requireRowCount(t, standby, 2)
+}
+
+func TestKilledServerStartsAfterItsProcessIDIsReused(t *testing.T) {
+	t.Parallel()
+	server, other := StartForTest(t, Options{}), StartForTest(t, Options{})
+	server.Kill()
+	lockPath := server.getLockPath()
+	content, err := os.ReadFile(lockPath)
+	requireNoError(t, err)
+	_, otherLines, _ := strings.Cut(string(content), "\n")
+	requireNoError(t, os.WriteFile(lockPath, []byte(strconv.Itoa(other.postmaster.Load().GetPID())+"\n"+otherLines), 0o600))
+	requireNoError(t, server.Start(t.Context()))
 }
 
 func TestPauseBlocksBackends(t *testing.T) {
