@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -41,8 +42,9 @@ const preparedLocksSQL = `SELECT virtualtransaction, coalesce(transactionid, '0'
 // listLockHolders returns the subscription's prepared transactions by prepare LSN, with their rows of pg_locks
 // that meet condition. Any application can take an advisory lock, but only an applier writes pgfanout.markers.
 func (id ID) listLockHolders(ctx context.Context, conn *pgx.Conn, adoptedLSNs map[pg.XID]pg.LSN, condition string, arguments ...any) (map[pg.LSN]*lockHolder, error) {
-	gids, err := readPreparedGIDs(ctx, conn)
-	if err != nil || len(gids) == 0 {
+	var xids []pg.XID
+	err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT transaction::text::int8 FROM pg_catalog.pg_prepared_xacts WHERE database = pg_catalog.current_database() ORDER BY 1)").Scan(&xids)
+	if err != nil || len(xids) == 0 {
 		return nil, err
 	}
 	holders := map[string]*lockHolder{}
@@ -57,7 +59,7 @@ func (id ID) listLockHolders(ctx context.Context, conn *pgx.Conn, adoptedLSNs ma
 			holders[virtualTransaction] = &lockHolder{}
 		}
 		holder := holders[virtualTransaction]
-		switch _, isPreparedXID := gids[xid]; {
+		switch _, isPreparedXID := slices.BinarySearch(xids, xid); {
 		case isPreparedXID:
 			holder.xid = xid
 		case isKey:
@@ -73,24 +75,37 @@ func (id ID) listLockHolders(ctx context.Context, conn *pgx.Conn, adoptedLSNs ma
 		return nil
 	})
 	own := make(map[pg.LSN]*lockHolder, len(holders))
+	if err != nil {
+		return nil, err
+	}
+	ownLSNs := map[pg.XID]pg.LSN{} // without the adopted transactions
 	for _, holder := range holders {
 		key, identity := holder.findPrepareLock()
 		lsn := pg.LSN(key&lockValueMask) * lsnAlignment
 		if adoptedLSN, isAdopted := adoptedLSNs[holder.xid]; isAdopted {
 			own[adoptedLSN] = holder
 		} else if holder.xid != 0 && holder.writesMarkers && key == id.getPrepareLockKey(lsn) {
-			holder.OwnTransaction = order.OwnTransaction{GID: gids[holder.xid], Identity: identity}
-			own[lsn] = holder
+			holder.Identity = identity
+			own[lsn], ownLSNs[holder.xid] = holder, lsn
+		}
+	}
+	gids, err := readPreparedGIDs(ctx, conn, slices.Collect(maps.Keys(ownLSNs)))
+	for xid, lsn := range ownLSNs {
+		if gid, isPrepared := gids[xid]; own[lsn] == nil || own[lsn].xid != xid {
+			continue // see listDuplicatePrepares
+		} else if own[lsn].GID = gid; !isPrepared {
+			delete(own, lsn)
 		}
 	}
 	return own, err
 }
 
-func readPreparedGIDs(ctx context.Context, conn *pgx.Conn) (map[pg.XID]string, error) {
+// readPreparedGIDs reads no GID of another client, which may have no equivalent in the connection's encoding.
+func readPreparedGIDs(ctx context.Context, conn *pgx.Conn, xids []pg.XID) (map[pg.XID]string, error) {
 	gids := map[pg.XID]string{}
 	var xid pg.XID
 	var gid string
-	rows, _ := conn.Query(ctx, "SELECT transaction, gid FROM pg_catalog.pg_prepared_xacts WHERE database = pg_catalog.current_database()")
+	rows, _ := conn.Query(ctx, "SELECT transaction, gid FROM pg_catalog.pg_prepared_xacts WHERE (transaction::text::int8 IN (SELECT pg_catalog.unnest($1::int8[]))) IS TRUE", xids)
 	_, err := pgx.ForEachRow(rows, []any{&xid, &gid}, func() error {
 		gids[xid] = gid
 		return nil

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -63,7 +65,7 @@ func (s *Store) ReadVisibleState(ctx context.Context) (*order.State, error) {
 	}
 	var gid string
 	var preparedAt time.Time
-	rows, _ := s.Conn.Query(ctx, "SELECT gid, prepared FROM pg_catalog.pg_prepared_xacts")
+	rows, _ := s.Conn.Query(ctx, "SELECT gid, prepared FROM pg_catalog.pg_prepared_xacts WHERE gid = ANY ($1)", slices.Collect(maps.Keys(aheadLSNs)))
 	_, err = pgx.ForEachRow(rows, []any{&gid, &preparedAt}, func() error {
 		if lsn, isAhead := aheadLSNs[gid]; isAhead {
 			state.Prepared[lsn] = order.Prepared{LSN: lsn, GID: gid, Time: pg.NewTimestamp(preparedAt)}
