@@ -38,6 +38,8 @@ var stopCauses = []stopCause{
 	{"may have exchanged the keys", (*stoppedTable).isSubscriberOwned, []string{rewritePattern}},
 	{"keys may have changed while it was unlogged", (*stoppedTable).isSubscriberOwned, []string{"SET UNLOGGED"}},
 	{"another table of the publisher has taken its name", (*stoppedTable).hasDepartedWithValues, []string{arrivalPattern}},
+	{"or it has been unpublished, and its rows differ", (*stoppedTable).hasRenameOutsideSlice, []string{"ADD TABLE"}},
+	{"has no key by which its changed rows", (*stoppedTable).hasLocalValues, []string{"RENAME VALUE"}}, // a copy replaces labels that are stored as text
 	{"let them fire for every row", (*stoppedTable).hasReplicaTrigger, []string{rewritePattern + "|SET LOGGED"}},
 	{resyncFragment, (*stoppedTable).hasLocalValues, []string{"UPDATE |DELETE |TRUNCATE "}},
 }
@@ -92,19 +94,25 @@ func (t *stoppedTable) hasDepartedWithValues() bool {
 	return index >= 0 && t.findStatement(departurePattern, index, 0) >= 0
 }
 
-// findColumnRetirement returns the index of the first statement that can retire a column, or -1. For a column that
-// changes while its table is outside the slice, that is the table's departure.
+// findColumnRetirement returns the index of the first statement that can retire a column, or -1.
 func (t *stoppedTable) findColumnRetirement() int {
 	pattern := "DROP COLUMN"
 	if t.subscriberIndex == filteredIndex {
 		pattern += "|" + columnListPattern
 	}
-	index := t.findStatement(pattern, 0, 1)
-	if departureIndex := t.findStatement(departurePattern, 0, 1); departureIndex >= 0 && (index < 0 || index > departureIndex) &&
-		t.findStatement(`RENAME "|DROP COLUMN`, departureIndex, 1) >= 0 {
-		return departureIndex
+	return t.findStatement(pattern, 0, 1)
+}
+
+// hasRenameOutsideSlice reports whether a column was renamed between the table's removal from the filtered slice and its return.
+// The subscriber keeps the values under the former name.
+func (t *stoppedTable) hasRenameOutsideSlice() bool {
+	const removalPattern = `END \$body\$; $|^ALTER PUBLICATION schemas DROP`
+	for index := t.findStatement(removalPattern, 0, 1); index >= 0 && t.subscriberIndex == filteredIndex; index = t.findStatement(removalPattern, index+1, 1) {
+		if renameIndex := t.findStatement(`RENAME "`, index, 1); renameIndex >= 0 && renameIndex < t.findStatement("ADD TABLE", index, 1) {
+			return true
+		}
 	}
-	return index
+	return false
 }
 
 // findStatement returns the index of the table's first statement from minIndex and minPhase on that matches pattern, or -1.
