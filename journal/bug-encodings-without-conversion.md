@@ -18,3 +18,7 @@ had no types, so its `bytea` was read as text. The send format of `tsquery` has 
 **Test.** `testbed/compat/testdata/transcoding.txt` and `TestSetEncodingWithoutDirectConversion`. The two tests of the refusal now use EUC_TW.
 
 **Cost.** Such a pair converts each string twice; this was not measured. A publisher in EUC_TW or EUC_JIS_2004, for which Go has no tables, and MULE_INTERNAL still need a direct conversion.
+
+**Found afterwards** by an independent test, by a model. Go's tables for ISO 8859 lack the control characters (`encodings/transcoder_rejects_control_characters`), which are now added.
+A large value was copied several times (`encodings/transcoded_row_exceeds_applier_memory`), and is now converted into one buffer. A value in an EUC encoding, or of a type
+that is sent as text, is still copied, so a very large one can exceed the applier's bound.

@@ -126,16 +126,23 @@ func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, e
 	if err := t.checkValue(index, data); err != nil {
 		return nil, err
 	}
-	start := len(dst)
+	isTranscoded := t.Columns[index].transcodedEncoding != ""
 	if !t.Columns[index].isText {
-		return t.finishValue(append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), start, index)
+		if isTranscoded {
+			return t.appendTranscoded(dst, index, data)
+		}
+		return append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), t.checkLength(index, data)
 	}
+	start := len(dst)
 	dst, err := t.Columns[index].appendText(append(dst, 0, 0, 0, 0), t.Source.Columns[index].Type, data)
 	if err != nil {
 		return nil, t.newSchemaError("convert a value to text: %v", err).WithColumn(t.Source.Columns[index].Name)
 	}
+	if isTranscoded {
+		return t.appendTranscoded(dst[:start], index, slices.Clone(dst[start+4:]))
+	}
 	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
-	return t.finishValue(dst, start, index)
+	return dst, t.checkLength(index, dst[start+4:])
 }
 
 func (w *Writer) queueInputs(sql string, rowCount int) {

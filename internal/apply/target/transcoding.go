@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"pgfanout/internal/base/charset"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/failure"
@@ -26,15 +27,13 @@ func (c *Column) chooseTranscoding(source *schema.Type, row *columnRow) {
 	}
 }
 
-// finishValue checks and converts the last value of dst, whose length is at the offset start.
-func (t *Table) finishValue(dst []byte, start, index int) ([]byte, error) {
-	text := dst[start+4:]
-	if err := t.checkLength(index, text); err != nil || t.Columns[index].transcodedEncoding == "" {
-		return dst, err
-	}
-	converted, err := datum.ToUTF8(t.Columns[index].transcodedEncoding, text)
+// appendTranscoded appends the length and the UTF-8 of text, which must not be in the spare capacity of dst.
+func (t *Table) appendTranscoded(dst []byte, index int, text []byte) ([]byte, error) {
+	start := len(dst)
+	dst, err := charset.AppendUTF8(append(dst, 0, 0, 0, 0), t.Columns[index].transcodedEncoding, text)
 	if err != nil {
 		return nil, failure.FromError(err, failure.CodeUnsupportedType).WithTable(t.Source.Name).WithColumn(t.Source.Columns[index].Name)
 	}
-	return append(binary.BigEndian.AppendUint32(dst[:start], uint32(len(converted))), converted...), nil
+	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
+	return dst, t.checkLength(index, text)
 }

@@ -55,11 +55,15 @@ func ToUTF8(encodingName string, text []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if _, isSingleByte := conversion.(*charmap.Charmap); isSingleByte {
+		converted, err := AppendUTF8(nil, encodingName, text)
+		return string(converted), err
+	}
 	converted, err := conversion.NewDecoder().String(string(text))
 	// The decoders substitute U+FFFD for bytes that they cannot map.
 	hasSubstitution := conversion != encoding.Nop && strings.ContainsRune(converted, utf8.RuneError)
 	if err != nil || hasSubstitution || !isConvertible(encodingName, converted) {
-		return "", fmt.Errorf("%w: text in encoding %s has no equivalent in UTF8", ErrMalformed, encodingName)
+		return "", newDecodingError(encodingName)
 	}
 	return converted, nil
 }
@@ -70,7 +74,12 @@ func FromUTF8(encodingName, text string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	converted, err := conversion.NewEncoder().Bytes([]byte(text))
+	var converted []byte
+	if table, isSingleByte := conversion.(*charmap.Charmap); isSingleByte {
+		converted, err = encodeBytes(table, text)
+	} else {
+		converted, err = conversion.NewEncoder().Bytes([]byte(text))
+	}
 	if err != nil || !isConvertible(encodingName, text) || strings.HasPrefix(encodingName, "EUC_") && !isValidEUC(converted, encodingName) {
 		return nil, fmt.Errorf("%w: text %q has no equivalent in encoding %s", ErrMalformed, text, encodingName)
 	}

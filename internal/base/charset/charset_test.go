@@ -38,6 +38,9 @@ func TestEncodingsMatchServer(t *testing.T) {
 			if toErr == nil && actualText != decoded || fromErr == nil && string(actualBytes) != string(canonical) {
 				t.Errorf("%s: expected %x = %+q = %x, actual %+q and %x", name, encoded, decoded, canonical, actualText, actualBytes)
 			}
+			if isISO := strings.HasPrefix(name, "LATIN") || strings.HasPrefix(name, "ISO"); isISO && (toErr != nil || fromErr != nil) {
+				t.Errorf("%s: %x is refused: %v", name, encoded, errors.Join(toErr, fromErr))
+			}
 			if (toErr != nil || fromErr != nil) && !strings.ContainsFunc(decoded, unicode.IsControl) {
 				refusedCount++
 			}

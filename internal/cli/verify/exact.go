@@ -52,7 +52,7 @@ func (c *comparison) hasInexactText(index int) bool {
 
 // addExactValue sets the elements of side.exactValues and side.sentColumns that a column needs.
 func (c *comparison) addExactValue(ctx context.Context, index int) error {
-	c.addSortedValue(index)
+	c.addSortedValue(ctx, index)
 	column, baseType := c.table.Columns[index], c.publisherSide.columns[index].BaseType
 	isInexact := slices.ContainsFunc([]pg.OID{datum.XMLOID, datum.TsqueryOID, datum.JSONPathOID}, func(oid pg.OID) bool { return datum.ContainsType(column.Type, oid) })
 	if !isInexact || baseType == "xml" || baseType != c.subscriberSide.columns[index].BaseType || datum.CheckSupported(column.Type) != nil {

@@ -2,9 +2,11 @@ package verify
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 
+	applytarget "pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/schema"
@@ -13,26 +15,32 @@ import (
 // A server sorts the members of jsonb, hstore and tsvector by their bytes in its own encoding, so
 // equal values can have different texts on servers whose encodings differ.
 
-// jsonMembersFormat selects the path of each node of a value, with the node if it is a scalar and else its type.
-const jsonMembersFormat = `WITH RECURSIVE pgfanout_nodes (pgfanout_path, pgfanout_node) AS (SELECT '{}'::text[] COLLATE "C", %s::jsonb
-	UNION ALL SELECT pgfanout_path || pgfanout_key, pgfanout_child FROM pgfanout_nodes, LATERAL (
-		SELECT * FROM jsonb_each(CASE jsonb_typeof(pgfanout_node) WHEN 'object' THEN pgfanout_node END)
-		UNION ALL SELECT ordinality::text, value FROM jsonb_array_elements(CASE jsonb_typeof(pgfanout_node) WHEN 'array' THEN pgfanout_node END) WITH ORDINALITY
+// unorderedTestSQL follows a jsonb value, and tests whether it has, at any depth, a key that is not ASCII.
+const unorderedTestSQL = `::text COLLATE "C" ~ '[^\x01-\x7f](?:[^"\\]|\\.)*": '`
+
+// jsonMembersFormat selects the path and the type of each node that has such a key, and the path and the text of their other children.
+const jsonMembersFormat = `WITH RECURSIVE pgfanout_nodes (pgfanout_path, pgfanout_node, pgfanout_type) AS (SELECT '{}'::text[] COLLATE "C", %s::jsonb, jsonb_typeof(%[1]s::jsonb)
+	UNION ALL SELECT pgfanout_path || pgfanout_key, pgfanout_child, CASE WHEN pgfanout_child` + unorderedTestSQL + ` THEN jsonb_typeof(pgfanout_child) END
+	FROM pgfanout_nodes, LATERAL (
+		SELECT * FROM jsonb_each(CASE pgfanout_type WHEN 'object' THEN pgfanout_node END)
+		UNION ALL SELECT ordinality::text, value FROM jsonb_array_elements(CASE pgfanout_type WHEN 'array' THEN pgfanout_node END) WITH ORDINALITY
 	) children (pgfanout_key, pgfanout_child))
-	SELECT ROW(pgfanout_path, CASE WHEN jsonb_typeof(pgfanout_node) IN ('object', 'array') THEN jsonb_typeof(pgfanout_node) ELSE pgfanout_node::text END)::text
-	FROM pgfanout_nodes`
+	SELECT ROW(pgfanout_path, coalesce(pgfanout_type, pgfanout_node::text))::text FROM pgfanout_nodes`
 
 // addSortedValue sets the elements of side.exactValues for a column that contains such values.
-func (c *comparison) addSortedValue(index int) {
+func (c *comparison) addSortedValue(ctx context.Context, index int) {
 	if c.subscriber.PgConn().ParameterStatus("server_encoding") == c.publisher.State.Database.Encoding ||
 		removeSchema(c.publisherSide.columns[index].BaseType) != removeSchema(c.subscriberSide.columns[index].BaseType) {
 		return
 	}
 	column := c.table.Columns[index]
+	name := pg.QuoteIdentifier(column.Name)
+	// The subscriber's composite types must have the publisher's fields.
+	if c.publisherSide.buildSortedText(name, column.Type) == "" || applytarget.CheckColumnType(ctx, c.subscriber, c.table, index) != nil {
+		return
+	}
 	for _, s := range []*side{&c.publisherSide, &c.subscriberSide} {
-		if text := s.buildSortedText(pg.QuoteIdentifier(column.Name), column.Type); text != "" {
-			s.exactValues[index] = s.buildBytes(text)
-		}
+		s.exactValues[index] = s.buildBytes(s.buildSortedText(name, column.Type))
 	}
 }
 
@@ -45,7 +53,7 @@ func (s *side) buildSortedText(value string, valueType *schema.Type) (text strin
 	}
 	switch base := valueType.GetBaseType(); {
 	case base.OID == datum.JSONBOID, base.Kind == schema.KindBase && base.Name == "hstore":
-		text = sortMembers(fmt.Sprintf(jsonMembersFormat, value))
+		text = "CASE WHEN " + value + "::jsonb" + unorderedTestSQL + " THEN " + sortMembers(fmt.Sprintf(jsonMembersFormat, value)) + " ELSE " + value + "::jsonb::text END"
 	case base.OID == datum.TsvectorOID:
 		text = sortMembers("SELECT unnest(" + value + "::tsvector)::text")
 	case base.Kind == schema.KindArray:

@@ -1,0 +1,21 @@
+#!/bin/bash
+# L1: between encodings without a direct conversion, an applier needs more than 256 MiB plus twice the largest row.
+# Cause: Table.finishValue and charset.ToUTF8 make several copies of each value.
+. "$(dirname "$0")/../lib.sh"
+export PGCLIENTENCODING=UTF8
+# set_encoding PORT ENCODING
+set_encoding() {
+  "$PG_BIN/psql" -Xq -v ON_ERROR_STOP=1 "$(format_dsn "$1") dbname=template1" -c "DROP DATABASE postgres" \
+    -c "CREATE DATABASE postgres TEMPLATE template0 ENCODING '$2' LOCALE 'C'" || fail_setup "encoding $2"
+}
+start_servers
+set_encoding "$PUBLISHER_PORT" WIN1252
+is_control || set_encoding "$SUBSCRIBER_PORT" LATIN9
+query_publisher "CREATE TABLE item (id int PRIMARY KEY, note text)" "CREATE PUBLICATION p FOR TABLE item" || fail_setup schema
+start_replication
+query_publisher "INSERT INTO item VALUES (1, repeat('café creme', 15 * 1024 * 1024))"
+wait_for_subscriber 60 || fail_setup "replication of the row"
+peak_mib=$(awk '/VmHWM/ {print int($2 / 1024)}' "/proc/$APPLIER_PID/status") limit_mib=$((256 + 2 * 150))
+echo "peak memory: $peak_mib MiB"
+[ "$peak_mib" -le "$limit_mib" ] || record_fault "expected at most $limit_mib MiB"
+exit_with_result

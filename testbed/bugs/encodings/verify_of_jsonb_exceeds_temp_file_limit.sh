@@ -1,0 +1,19 @@
+#!/bin/bash
+# K5, F4: if the encodings differ, verify writes hundreds of MB of temporary files on each server for one ASCII jsonb value of 5 MB,
+# and fails at temp_file_limit. Cause: jsonMembersFormat materializes and sorts the path of every node, even if the value is ASCII.
+. "$(dirname "$0")/../lib.sh"
+export PGCLIENTENCODING=UTF8
+# set_encoding PORT ENCODING
+set_encoding() {
+  "$PG_BIN/psql" -Xq -v ON_ERROR_STOP=1 "$(format_dsn "$1") dbname=template1" -c "DROP DATABASE postgres" \
+    -c "CREATE DATABASE postgres TEMPLATE template0 ENCODING '$2' LOCALE 'C'" || fail_setup "encoding $2"
+}
+start_servers
+is_control || set_encoding "$PUBLISHER_PORT" LATIN1
+query_publisher "CREATE TABLE route (id int PRIMARY KEY, document jsonb)" "CREATE PUBLICATION p FOR TABLE route" \
+  "INSERT INTO route SELECT 1, jsonb_set('{\"features\": [{\"geometry\": {}}]}', '{features,0,geometry,coordinates}', jsonb_agg(ARRAY[step, step]))
+   FROM generate_series(1, 300000) step" || fail_setup schema
+query_both "ALTER SYSTEM SET temp_file_limit = '200MB'" "SELECT FROM pg_reload_conf()"
+start_replication
+"$PGFANOUT" verify s || record_fault "verify of equal tables: expected exit code 0, actual $?"
+exit_with_result
