@@ -22,7 +22,9 @@ func (e partitionEditor) detachRemovedMembers(parent *parentTable, table *ddl.Ta
 		return nil
 	}
 	descendants, err := e.readDescendants(table.OID)
-	needsRange := table.HasDefaultPartition || slices.ContainsFunc(parent.partitions, func(partition schema.Partition) bool { return descendants[partition.Name].OID == 0 })
+	needsRange := slices.ContainsFunc(parent.partitions, func(partition schema.Partition) bool {
+		return partition.Values.IsDefault || descendants[partition.Name].OID == 0
+	})
 	if err != nil || !needsRange {
 		return err
 	}
