@@ -13,6 +13,6 @@
 **Cost.** That removal locks the parent.
 
 **Regression.** The first version also did so when the publisher detached it. It then missed column changes, and returned with the former columns
-(`cutover/returning_partition_restores_renamed_column`, `cutover/switch_to_leaves_stops_at_reattached_subtree`, from an independent test of this fix, by a model).
+(`cutover/returning_partition_restores_renamed_column`, `cutover/returning_partition_has_former_primary_key`, `cutover/switch_to_leaves_stops_at_reattached_subtree`, from an independent test of this fix, by a model).
 
 **Limit.** It stays attached if the publisher detaches it first (`migrations/detached_partition_rejects_rows_of_default`, open), if the default partition is created later, if the role may not detach it, or if it only has a primary key of its own, which the default partition usually has too.

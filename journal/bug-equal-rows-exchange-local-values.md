@@ -22,7 +22,7 @@ and failed the fault campaign.
 
 **Second attempt** (85c0a842). The command had a relay scan the skipped log, and a table in which an UPDATE had changed a key needed the confirmation. That passed the script,
 and was undone. It did nothing for a lost slot (`VARIANT=lost`), which is the usual cause of a `resync`. It read the whole backlog, and also stopped for a key of another row, one outside
-the slice, and a rolled-back PREPARE. An exact version must send the released keys through the row filter, and stop only at a stored row that has one.
+the slice, and a rolled-back PREPARE (`columns/resync_stops_at_applied_key_update`, from an independent test of this fix, by a model). An exact version must send the released keys through the row filter, and stop only at a stored row that has one.
 
 **Rejected.** The `xmin` of the publisher's rows is no evidence, because the applier knows neither the subtransactions that it has applied nor the transactions that were open at its position.
 The publisher's update counters do not survive a crash or failover.

@@ -28,4 +28,4 @@
 
 **Cost.** Two tables in the store, one field in the stream request, and a second read of the log near the resent entries. A local change of a retired table can now conflict with such a transaction; repairing the row or dropping the table resumes it.
 
-**Limit.** The rows of the retired table are omitted, as the publications at the commit prescribe, where the relay cannot know that table: after a change of a type that no published table outside a pending copy uses, or if its name is reused within the pause that passes the verdict.
+**Limit.** The rows of the retired table are omitted, as the publications at the commit prescribe, where the relay cannot know that table: after a change of a type that no published table outside a pending copy uses, or if its name is reused within the pause that passes the verdict (`resend/resent_prepare_omits_retired_table_with_altered_type`, open).

@@ -13,7 +13,7 @@ that the publisher's table lacks, and a conflict with such a key has repair SQL 
 
 **Faults of the first fix.** An independent test of columns, by a model, found two. The mark was a `regclass` of the index, which a restore loads before that index exists
 (`restore_fails_at_record_of_local_key`); the new table `pgfanout.local_keys` names the table instead. And fields were also added beside a retired one, which cannot be told from
-a renamed one (`copy_takes_renamed_attribute_for_retired_one`); that case stops again.
+a renamed one (`copy_takes_renamed_attribute_for_retired_one`); that case stops again, and is open (`corrections/copy_stops_at_attribute_after_retired_one`).
 
 **Test.** `testbed/compat/testdata/missed_definitions.txt`.
 
