@@ -196,7 +196,7 @@ func (t *subscriberTimeline) watchPromotions(ctx context.Context, progress *stat
 		}
 		// After err no other primary is reachable, and the session's own connections detect a failure of its host.
 		if relayErr == nil && ctx.Err() == nil {
-			progress.finishHostCheck(true)
+			progress.finishHostCheck()
 		}
 	}
 	return nil
@@ -209,10 +209,17 @@ func (p *statusTracker) startHostCheck() {
 	p.checkTimes.hostCheckStartedAfter = p.checkTimes.lastReceipt
 }
 
-// finishHostCheck records that the comparison after startHostCheck has found no later primary.
-func (p *statusTracker) finishHostCheck(hasSeveralHosts bool) {
+// setHasSeveralHosts decides whether a report depends on the comparison of the subscriber's hosts.
+func (p *statusTracker) setHasSeveralHosts(hasSeveralHosts bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.hasSeveralHosts = hasSeveralHosts
+}
+
+// finishHostCheck records that the comparison after startHostCheck has found no later primary than the one whose
+// positions the tracker has. In a new session it must follow startSession, since those may be of a former primary.
+func (p *statusTracker) finishHostCheck() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.checkTimes.hostsCheckedAfter = p.checkTimes.hostCheckStartedAfter
 }

@@ -27,7 +27,7 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 	if err := a.subscriberTimeline.checkConnection(ctx, subscriberStore.Conn); err != nil {
 		return nil, err
 	}
-	a.progress.finishHostCheck(a.subscriberTimeline.latest.Timeline != 0)
+	a.progress.setHasSeveralHosts(a.subscriberTimeline.latest.Timeline != 0)
 	if err := a.fenceEarlierSessions(ctx, subscriberStore); err != nil {
 		return nil, err
 	}
@@ -95,6 +95,7 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	}
 	state := sequencer.GetState()
 	a.progress.startSession(state.Clone(), sequencer.ListAdopted())
+	a.progress.finishHostCheck()
 	recovered := &recoveredState{sequencer: sequencer, state: state}
 	if recovered.tablePositions, err = control.loadTablePositions(ctx, sequencer); err != nil {
 		return nil, err
