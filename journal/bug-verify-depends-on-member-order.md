@@ -10,9 +10,11 @@
 
 **Test.** `verify ignores the order of members that depends on the encoding` in `testbed/compat/testdata/encodings.txt`.
 
-**Cost.** Between two encodings, a recursive query for each such value; this was not measured. Such a value in a key, or in a subscriber's column of another type, is still compared by its text.
+**Cost.** Between two encodings, a recursive query for each such value; this was not measured. Such a value in a subscriber's column of another type is still compared by its text.
 
 **Regressions,** found by an independent test, by a model. Listing every node of an ASCII document exceeded `temp_file_limit` (`encodings/verify_of_jsonb_exceeds_temp_file_limit`), so only
 nodes with a key that is not ASCII are now divided. The query failed if the subscriber had renamed a composite type's field; such a column is again compared by its text.
 
-**Open.** `encodings/verify_reports_equal_jsonb_key`. The text of a key also serves as its value in lookups, so the sorted form cannot replace it. No fix was built.
+**Keys.** `verify` reported an equal row with such a key as missing and extra, and `repair` failed. The text of a key also serves as its value in lookups, and the first
+sorted form, a list of paths, was no valid input. It is now a literal of the value's own type with its members in one order, which keys and hashes share.
+The tests are `encodings/verify_reports_equal_jsonb_key.sh` and `testbed/compat/testdata/encoded_keys.txt`. Such a key is sorted twice for each row.

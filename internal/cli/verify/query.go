@@ -54,6 +54,8 @@ type side struct {
 	keyIndexes  []int    // into columns
 	// exactValues has, by index into columns, the bytea to compare instead of a value whose text omits a difference.
 	exactValues map[int]string
+	// sortedTexts has, by index into columns, the text that stands for a value in a key; see buildSortedText.
+	sortedTexts map[int]string
 	// sentColumns has, by index into columns, those that readValues reads in send format. It is nil for the subscriber.
 	sentColumns map[int]sentColumn
 	// keptCondition selects the rows that the other server need not have.
@@ -65,8 +67,8 @@ type side struct {
 func (s *session) newComparison(ctx context.Context, target *publication.Table, result *Result) (*comparison, error) {
 	c := &comparison{
 		session: s, table: target.Table, sources: target.Sources, hasRowFilter: target.CopyFilters != nil, target: target, result: result,
-		publisherSide:  side{conn: s.publisher.Conn, keptCondition: "false", exactValues: map[int]string{}, sentColumns: map[int]sentColumn{}},
-		subscriberSide: side{conn: s.subscriber, keptCondition: "false", exactValues: map[int]string{}},
+		publisherSide:  side{conn: s.publisher.Conn, keptCondition: "false", exactValues: map[int]string{}, sortedTexts: map[int]string{}, sentColumns: map[int]sentColumn{}},
+		subscriberSide: side{conn: s.subscriber, keptCondition: "false", exactValues: map[int]string{}, sortedTexts: map[int]string{}},
 	}
 	var subscriberErr error
 	var group sync.WaitGroup
@@ -231,7 +233,7 @@ func (s *side) buildKey() string {
 	if !s.hasKey() {
 		return "textsend(encode(" + s.buildHash() + ", 'hex'))"
 	}
-	return s.buildBytes("ROW(" + s.joinKeyColumns(func(_, index int) string { return s.expressions[index] }) + ")::text")
+	return s.buildBytes("ROW(" + s.joinKeyColumns(func(_, index int) string { return cmp.Or(s.sortedTexts[index], s.expressions[index]) }) + ")::text")
 }
 
 // buildQuery selects the columns that parseRow expects.
