@@ -12,4 +12,4 @@
 
 **Test.** `procedures/promote_omits_sequence_of_function.sh`.
 
-**Cost.** A call in a comment counts too. A computed name, and whatever else a function's body uses, such as another function, remain unknown; the variant `nested` is open.
+**Cost.** A call in a comment counts too. A computed name remains unknown.

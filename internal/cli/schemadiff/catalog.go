@@ -263,7 +263,7 @@ func (c *catalog) readParts(ctx context.Context, conn *pgx.Conn, names []string)
 		for _, part := range queryRows[index](ctx, reader, indexesSQL, oids) {
 			byOID[part.TableOID].indexes = append(byOID[part.TableOID].indexes, part)
 		}
-		for _, part := range queryRows[requirement](ctx, reader, requirementsSQL, oids, []pg.OID{}) {
+		for _, part := range queryRows[requirement](ctx, reader, requirementsSQL, oids, []pg.OID{}, []pg.OID{}) {
 			byOID[part.TableOID].requirements = append(byOID[part.TableOID].requirements, part)
 		}
 	}

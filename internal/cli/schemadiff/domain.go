@@ -34,7 +34,7 @@ func (c *catalog) readDomains(ctx context.Context, reader *catalogReader) {
 	for _, found := range queryRows[domain](ctx, reader, domainsSQL) {
 		c.domains[found.Name], byOID[found.OID] = found, found
 	}
-	for _, required := range queryRows[requirement](ctx, reader, requirementsSQL, []pg.OID{}, slices.Collect(maps.Keys(byOID))) {
+	for _, required := range queryRows[requirement](ctx, reader, requirementsSQL, []pg.OID{}, slices.Collect(maps.Keys(byOID)), []pg.OID{}) {
 		byOID[required.TableOID].requirements = append(byOID[required.TableOID].requirements, required)
 	}
 }
@@ -50,6 +50,7 @@ func (c *comparison) compareDomain(name string) {
 		return
 	}
 	delete(c.publisher.domains, name)
+	c.domainRequirements = append(c.domainRequirements, expected.requirements...)
 	if actual == nil { // the script creates it, as the applier would
 		actual = &domain{BaseType: expected.BaseType}
 	}
@@ -86,7 +87,9 @@ func (c *comparison) compareDomain(name string) {
 	}
 	if len(statements) > 0 {
 		for _, required := range expected.requirements {
-			c.addRequirement(required)
+			if !required.isNamed {
+				c.addRequirement(required)
+			}
 		}
 		c.addDifference(true, "domain "+name+" lacks its default or a constraint", statements...)
 	}

@@ -20,6 +20,9 @@ func (c *comparison) compareGrants() {
 	for name := range c.sequenceNames {
 		namespaces[c.publisher.sequences[name].Namespace] = true
 	}
+	for _, function := range c.listNamedFunctions() {
+		namespaces[function.Namespace] = c.subscriber.namespaces[function.Namespace] // its extension may be in another schema
+	}
 	// An UPDATE also needs SELECT and USAGE, so every privilege of a role that writes affects writes.
 	isWriter := map[string]bool{}
 	var missing []grant // without Privilege

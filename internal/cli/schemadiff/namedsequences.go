@@ -12,7 +12,7 @@ const identifierPattern = `(?:"[^"]*")+|[^\s."']+`
 // nextvalPattern captures the schema, which may be absent, and the name of the sequence in a call of nextval with a constant.
 var nextvalPattern = regexp.MustCompile(`(?i)\bnextval\s*\([\s(]*'(?:(` + identifierPattern + `)\.)?(` + identifierPattern + `)'`)
 
-// requireNamedSequences creates the missing sequences that a default, or the body of one of its functions, names in a
+// requireNamedSequences creates the missing sequences that a default, or the body of a required function, names in a
 // string. The server resolves such a name at each call, and records no dependency.
 func (c *comparison) requireNamedSequences() {
 	byRelationName := map[string][]*sequence{}
@@ -23,7 +23,7 @@ func (c *comparison) requireNamedSequences() {
 	}
 	requireSequences := func(source string, likelyNamespaces ...string) {
 		for _, match := range nextvalPattern.FindAllStringSubmatch(source, -1) {
-			for _, expected := range selectSequences(byRelationName[parseIdentifier(match[2])], match[1], likelyNamespaces) {
+			for _, expected := range selectByNamespace(byRelationName[parseIdentifier(match[2])], match[1], likelyNamespaces) {
 				if !expected.IsIdentity && !c.subscriber.takenNames[expected.Name] {
 					c.requireSequence(expected)
 				}
@@ -35,21 +35,27 @@ func (c *comparison) requireNamedSequences() {
 			if len(user.sequences) == 0 {
 				requireSequences(user.Expression, expected.Namespace, "public")
 			}
-			for _, function := range expected.listFunctions(user.Name) {
-				requireSequences(function.SQL, function.Namespace, expected.Namespace, "public")
-			}
 		}
+		for _, required := range expected.listComparedRequirements() {
+			requireSequences(required.SQL, required.listLikelyNamespaces(expected.Namespace)...)
+		}
+	}
+	for _, required := range c.domainRequirements {
+		requireSequences(required.SQL, required.listLikelyNamespaces("public")...)
 	}
 }
 
-// selectSequences returns the candidates that a name can denote. Without a namespace, that depends on the writer's
+func (s *sequence) getNamespace() string { return s.Namespace }
+
+// selectByNamespace returns the candidates that a name can denote. Without a namespace, that depends on the writer's
 // search_path, so they are those in likelyNamespaces, or all if there are none.
-func selectSequences(candidates []*sequence, namespace string, likelyNamespaces []string) []*sequence {
-	selected := slices.DeleteFunc(slices.Clone(candidates), func(candidate *sequence) bool {
+func selectByNamespace[Object interface{ getNamespace() string }](candidates []Object, namespace string, likelyNamespaces []string) []Object {
+	selected := slices.DeleteFunc(slices.Clone(candidates), func(candidate Object) bool {
+		isOwn := func(name string) bool { return parseIdentifier(name) == parseIdentifier(candidate.getNamespace()) }
 		if namespace != "" {
-			return parseIdentifier(candidate.Namespace) != parseIdentifier(namespace)
+			return !isOwn(namespace)
 		}
-		return !slices.Contains(likelyNamespaces, candidate.Namespace)
+		return !slices.ContainsFunc(likelyNamespaces, isOwn)
 	})
 	if len(selected) == 0 && namespace == "" {
 		return candidates

@@ -18,17 +18,21 @@ type requirement struct {
 	Owner                    string
 	IsDefiner, HasSearchPath bool
 	Executors                []string // the roles with the privilege EXECUTE
+
+	isNamed bool // a function's body needs it; see namedfunctions.go
 }
 
-// requirementsSQL lists an object after those that it is known to use. $1 has the OIDs of tables, and $2 those of domains.
+// requirementsSQL lists an object after those that it is known to use. $1 has the OIDs of tables, $2 those of domains,
+// and $3 those of functions, which are listed themselves.
 const requirementsSQL = `WITH RECURSIVE used (table_oid, user_name, class, id, depth) AS (
-		SELECT *, 0 FROM (
+		SELECT *, (class = 'pg_proc'::regclass)::int FROM (
 			SELECT adrelid, (SELECT attname FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum), tableoid, oid FROM pg_attrdef WHERE adrelid = ANY ($1)
 			UNION ALL SELECT conrelid, conname, tableoid, oid FROM pg_constraint WHERE conrelid = ANY ($1)
 			UNION ALL SELECT indrelid, (SELECT relname FROM pg_class WHERE oid = indexrelid), 'pg_class'::regclass::oid, indexrelid FROM pg_index WHERE indrelid = ANY ($1)
 			UNION ALL SELECT oid, typname, tableoid, oid FROM pg_type WHERE oid = ANY ($2)
 			UNION ALL SELECT contypid, conname, tableoid, oid FROM pg_constraint WHERE contypid = ANY ($2)
-		) part
+			UNION ALL SELECT oid, proname, tableoid, oid FROM pg_proc WHERE oid = ANY ($3)
+		) part (table_oid, user_name, class, id)
 		UNION ALL SELECT table_oid, user_name, refclassid, refobjid, depth + 1
 		FROM used CROSS JOIN LATERAL (SELECT refclassid, refobjid FROM pg_depend WHERE classid = class AND objid = id OFFSET 0) dependency
 		WHERE depth = 0 OR class = ANY ('{pg_proc,pg_ts_config,pg_ts_dict,pg_operator}'::regclass[])
@@ -76,7 +80,7 @@ func (c *comparison) listUnprivilegedFunctions(expected *table, partName string)
 // addRequirements creates the functions and extensions that a part of a table uses.
 func (c *comparison) addRequirements(expected *table, partName string) {
 	for _, required := range expected.requirements {
-		if required.User == partName {
+		if required.User == partName && !required.isNamed {
 			c.addRequirement(required)
 		}
 	}
@@ -93,7 +97,7 @@ func (c *comparison) addRequirement(required *requirement) {
 		c.isFunctionCreated[required.Name] = true
 		statements = formatTransaction(append(statements, c.formatFunctionPrivileges(required)...))
 	}
-	c.addDifference(false, required.Name+" is missing", statements...)
+	c.addDifference(required.isNamed, required.Name+" is missing", statements...)
 }
 
 func formatTransaction(statements []string) []string {
@@ -137,7 +141,13 @@ func (c *comparison) compareOwner(expected, actual *table) {
 
 // confineEvaluation makes statement, which evaluates a part of the table for every row, run each function with
 // its owner's role and the default search_path. It alters only the functions that the script's role is known to own.
+// It first creates what their bodies call.
 func (c *comparison) confineEvaluation(expected *table, partName, statement string) []string {
+	for _, required := range expected.requirements {
+		if required.User == partName {
+			c.addRequirement(required)
+		}
+	}
 	var before, after []string
 	for _, function := range expected.listFunctions(partName) {
 		if !c.isFunctionCreated[function.Name] && !c.subscriber.isSuperuser[c.subscriber.role] {

@@ -4,7 +4,7 @@
 // sequences that they use. Constraints and indexes correspond by definition and sequences by column, so names may
 // differ. What only the subscriber has is no difference.
 //
-// catalog.go reads both servers. The other files have no I/O. They update the subscriber's catalog in memory for each
+// Compare first reads both servers. The later steps have no I/O. They update the subscriber's catalog in memory for each
 // statement, so the statements work in the order in which they are listed.
 package schemadiff
 
@@ -69,12 +69,13 @@ type comparison struct {
 	// isComplete has the compared tables. It is true for one of which the subscriber has every row.
 	isComplete map[string]bool
 	// sequenceNames has the subscriber's name for each compared sequence of the publisher.
-	sequenceNames     map[string]string
-	lastValues        map[string]*int64 // like Result.SequenceValues, by the publisher's name
-	differences       []Difference
-	isAltered         map[string]bool // has the statements that convert columns, which several partitions may need
-	isFunctionCreated map[string]bool // by requirement name
-	needsTypes        bool            // a statement names a type that the subscriber may lack
+	sequenceNames      map[string]string
+	lastValues         map[string]*int64 // like Result.SequenceValues, by the publisher's name
+	differences        []Difference
+	isAltered          map[string]bool // has the statements that convert columns, which several partitions may need
+	isFunctionCreated  map[string]bool // by requirement name
+	domainRequirements []*requirement  // of the compared domains
+	needsTypes         bool            // a statement names a type that the subscriber may lack
 }
 
 // Compare compares a subscriber, whose connection uses the publisher's encoding, with the subscription's slice.
@@ -129,7 +130,7 @@ func (c *comparison) readCatalogs(ctx context.Context, publisher, subscriber *pg
 	if err := cmp.Or(c.subscriber.readParts(ctx, subscriber, names), c.readOtherPartitions(ctx, subscriber)); err != nil {
 		return fmt.Errorf(subscriberFormat, err)
 	}
-	if err := cmp.Or(c.publisher.readParts(ctx, publisher, names), c.readLastValues(ctx, publisher)); err != nil {
+	if err := cmp.Or(c.publisher.readParts(ctx, publisher, names), c.readNamedFunctions(ctx, publisher), c.readLastValues(ctx, publisher)); err != nil {
 		return fmt.Errorf(publisherFormat, err)
 	}
 	c.removeUnpublishedColumns(byOID)
@@ -214,6 +215,9 @@ func (c *comparison) compareTables() {
 		c.compareInheritance(expected, c.subscriber.tables[expected.Name])
 		c.compareConstraints(expected, c.subscriber.tables[expected.Name], true)
 		c.compareRowSecurity(expected, c.subscriber.tables[expected.Name])
+	}
+	for _, function := range c.listNamedFunctions() { // also if the subscriber has their callers
+		c.addRequirement(function)
 	}
 	c.requireNamedSequences()
 	c.compareGrants()

@@ -1,0 +1,16 @@
+# The schema script omitted a function that another one calls
+
+**Found by** a review of the commands, by a model, and then reproduced.
+
+**Symptom.** `promote` printed "ready for writes", and the first INSERT failed because a function did not exist.
+
+**Cause.** `pg_depend` has nothing for the names in a quoted function body.
+
+**Fix.** The comparison searches the body of each required function for calls, at any depth. It requires those functions or their extensions, their sequences,
+and `USAGE` on their schemas, also if the subscriber already has the caller.
+
+**Rejected.** Creating every function of the publisher, which would expose those outside the slice.
+
+**Test.** `procedures/promote_omits_sequence_of_function.sh` with the variant `nested`, and `the script creates what the body of a function calls` in `testbed/compat/testdata/schema_script.txt`.
+
+**Cost.** Every overload of a name counts, and so does a call in a string. Computed names, and the tables, types and operators of a body, remain unknown.
