@@ -6,8 +6,10 @@
 
 **Cause.** `ALTER PUBLICATION SET (publish)` keeps no lock on the publication.
 
-**Fix.** A transaction also counts if its XID is the `xmax` of a publication of the slice.
+**Fix.** A transaction also counts if `pg_xact_status` shows the `xmax` of a publication of the slice in progress.
+
+**Failed attempt.** Looking for that `xmax` in `pg_locks` missed a released savepoint, whose XID has no lock (variant `savepoint`).
 
 **Test.** `cutover/promote_ignores_prepared_publish_option.sh`.
 
-**Cost.** None. The variant `savepoint` is open, because the XID of a released savepoint has no lock.
+**Cost.** None. For a released savepoint the refusal names the subtransaction, because no view shows its parent.

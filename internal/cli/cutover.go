@@ -24,11 +24,7 @@ import (
 	"pgfanout/internal/publisher"
 )
 
-const (
-	promotePollInterval = 50 * time.Millisecond
-	// quietPeriod is the time without a transaction of the slice after which the publisher's writers count as stopped.
-	quietPeriod = 3 * time.Second
-)
+const promotePollInterval = 50 * time.Millisecond
 
 func (p *promotion) waitForLastCommit(ctx context.Context) error {
 	cfg := p.collector.Config
@@ -206,7 +202,7 @@ func (p *promotion) waitForLatestRelay(ctx context.Context) (relays *relayset.Se
 // the time of all others.
 func (p *promotion) checkWriters(ctx context.Context, released *release) error {
 	if p.publisher != nil {
-		if err := p.waitForQuietPeriod(ctx, released.State.Position.Anchor.Time); err != nil {
+		if err := p.waitForQuietPeriod(ctx, released); err != nil {
 			return err
 		}
 		if err := p.checkOpenTransactions(ctx); err != nil {
@@ -218,6 +214,11 @@ func (p *promotion) checkWriters(ctx context.Context, released *release) error {
 			return fmt.Errorf("the publisher has committed prepared transaction %q after the subscriber's position; stop its writers", transaction.GID)
 		}
 	}
+	return p.checkLaterTransactions(ctx, released)
+}
+
+// checkLaterTransactions refuses a transaction of the slice after the subscriber's position.
+func (p *promotion) checkLaterTransactions(ctx context.Context, released *release) error {
 	relays, latest, err := p.waitForLatestRelay(ctx)
 	if err != nil {
 		return err
@@ -233,15 +234,6 @@ func (p *promotion) checkWriters(ctx context.Context, released *release) error {
 		return fmt.Errorf("the publisher has committed or prepared a change of the slice after the subscriber's position %s; stop its writers", position.LSN)
 	}
 	return err
-}
-
-// waitForQuietPeriod returns when the slice's last transaction is quietPeriod old, by the publisher's clock.
-func (p *promotion) waitForQuietPeriod(ctx context.Context, lastCommitTime pg.Timestamp) error {
-	var now time.Time
-	if err := p.publisher.Conn.QueryRow(ctx, "SELECT pg_catalog.clock_timestamp()").Scan(&now); err != nil {
-		return err
-	}
-	return task.Sleep(ctx, quietPeriod-max(0, now.Sub(lastCommitTime.ToTime())))
 }
 
 // openWriter is a transaction of the publisher that has written, and holds a write lock on a table.
@@ -282,6 +274,16 @@ func (p *promotion) checkOpenTransactions(ctx context.Context) error {
 	return cmp.Or(err, newListError("open transactions on the publisher may have written the slice", descriptions, "stop its writers"))
 }
 
+// publicationWritersSQL selects, if $2, an openWriter for each uncommitted update of the publications $3. ALTER PUBLICATION SET (publish) keeps no lock
+// on the publication, and a released savepoint none on its XID, so only the status of xmax shows it. An xmax that is a multixact may exceed every XID.
+const publicationWritersSQL = `SELECT xmax::text, format('%s, uncommitted DDL of publication %I',
+		coalesce('process ' || pid, 'prepared transaction ' || quote_literal(gid), 'subtransaction ' || xmax), pubname), pid IS NULL
+	FROM (SELECT pubname, xmax FROM pg_publication WHERE $2 AND pubname = ANY ($3) AND xmax <> '0' OFFSET 0) updated
+	LEFT JOIN pg_stat_activity ON backend_xid = xmax LEFT JOIN pg_prepared_xacts ON transaction = xmax,
+		LATERAL (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8) snapshot (recent_xid),
+		LATERAL (SELECT recent_xid + (xmax::text::int8 - recent_xid)::bit(32)::int4) widened (full_xid)
+	WHERE CASE WHEN age(xmax) > 0 AND full_xid > 0 THEN pg_xact_status(full_xid::text::xid8) = 'in progress' END`
+
 // listOpenWriters returns the writers of tables and, if includesDDL, the transactions that hold a lock of any DDL. A prepared one
 // counts only if it has locked or updated one of the slice's publications or schemas; checkInDoubt finds its changes of the present slice.
 func (p *promotion) listOpenWriters(ctx context.Context, tables []pg.OID, includesDDL bool) ([]openWriter, error) {
@@ -301,6 +303,6 @@ func (p *promotion) listOpenWriters(ctx context.Context, tables []pg.OID, includ
 					OR $2 AND pid IS NULL AND locktype = 'object' AND (classid, objid) IN (SELECT tableoid, oid FROM pg_publication WHERE pubname = ANY ($3)
 						UNION ALL SELECT 'pg_namespace'::regclass::oid, pnnspid FROM pg_publication_namespace JOIN pg_publication p ON p.oid = pnpubid WHERE pubname = ANY ($3))))
 		GROUP BY pid, virtualtransaction HAVING count(database) > 0 AND count(transactionid) > 0
-			OR $2 AND bool_or(transactionid IN (SELECT xmax FROM pg_publication WHERE pubname = ANY ($3))) ORDER BY pid`, tables, includesDDL, publications) // CollectRows returns the error
+		UNION ALL `+publicationWritersSQL+` ORDER BY 2`, tables, includesDDL, publications) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[openWriter])
 }

@@ -48,7 +48,10 @@ func (a *application) newPromoteCommand() *cobra.Command {
 promote waits for the publisher's last commit, advances the sequences, and ends the subscription. If the
 publisher is unreachable, it waits for the last commit that a relay has. It refuses, and the subscription
 continues, while rows are missing, the publisher still writes the slice, a prepared transaction is in doubt,
-or verify --schema finds a difference that affects writes.`,
+or verify --schema finds a difference that affects writes.
+
+The writers count as stopped after 3 s without a commit, or after up to 30 s if they have recently paused
+for longer. promote does not keep them from committing afterwards.`,
 		Example: "  pgfanout verify analytics --schema\n  pgfanout promote analytics",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runOnSubscriber(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) (err error) {
@@ -109,7 +112,7 @@ func (p *promotion) promoteSubscriber(ctx context.Context) error {
 	case p.publisher == nil:
 		p.printf("promoted %s at %s; its defaults, sequences and constraints could not be compared with the publisher's\n", p.subscription.Name, lsn)
 	default:
-		p.printf("promoted %s at %s; it is ready for writes\n", p.subscription.Name, lsn)
+		p.printf("promoted %s at %s; it is ready for writes, and receives no later commit of the publisher\n", p.subscription.Name, lsn)
 	}
 	return nil
 }

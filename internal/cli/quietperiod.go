@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/format/entry"
+)
+
+// The quiet period is the time without a transaction of the slice after which the publisher's writers count as stopped.
+const (
+	minQuietPeriod = 3 * time.Second
+	maxQuietPeriod = 30 * time.Second
+	// pauseHistoryTime and pauseHistoryBytes, of WAL, limit the commits before the last one whose pauses count.
+	pauseHistoryTime  = time.Minute
+	pauseHistoryBytes = 64 << 20
+)
+
+// waitForQuietPeriod returns when the slice's last transaction is as old as the quiet period, by the publisher's clock.
+// It may fail earlier for a further transaction.
+func (p *promotion) waitForQuietPeriod(ctx context.Context, released *release) error {
+	var now time.Time
+	if err := p.publisher.Conn.QueryRow(ctx, "SELECT pg_catalog.clock_timestamp()").Scan(&now); err != nil {
+		return err
+	}
+	position := released.State.Position
+	startTime := time.Now().Add(-min(max(0, now.Sub(position.Anchor.Time.ToTime())), maxQuietPeriod))
+	if time.Since(startTime) >= maxQuietPeriod {
+		return nil
+	}
+	period := minQuietPeriod
+	if !p.isForced {
+		period = max(period, min(2*findRepeatedPause(p.readCommitTimes(ctx, position)), maxQuietPeriod, cmp.Or(p.timeout, maxQuietPeriod)))
+	}
+	for period-time.Since(startTime) > minQuietPeriod {
+		if err := cmp.Or(task.Sleep(ctx, time.Second), p.checkLaterTransactions(ctx, released)); err != nil {
+			return err
+		}
+	}
+	return task.Sleep(ctx, period-time.Since(startTime))
+}
+
+// readCommitTimes returns the times of the slice's last commits up to position, as far as a relay retains them and the
+// credential may read them.
+func (p *promotion) readCommitTimes(ctx context.Context, position pg.Position) (times []time.Time) {
+	relays, latest, err := p.waitForLatestRelay(ctx)
+	if err != nil {
+		return nil // checkLaterTransactions reports it
+	}
+	selected := relayset.LogRange{StartLSN: max(latest.Relay.FloorLSN, position.LSN-min(position.LSN, pauseHistoryBytes)), EndLSN: position.LSN}
+	_, _ = relays.ReadCommits(ctx, p.subscription.Publications, selected, nil, func(header *entry.Header) error {
+		if commitTime := header.Time.ToTime(); position.Anchor.Time.ToTime().Sub(commitTime) <= pauseHistoryTime {
+			times = append(times, commitTime)
+		}
+		return nil
+	})
+	return times
+}
+
+// findRepeatedPause returns the second longest interval between commitTimes, or 0. A single pause, as before an operator's
+// last statement, is no sign of a periodic writer.
+func findRepeatedPause(commitTimes []time.Time) time.Duration {
+	pauses := []time.Duration{0, 0}
+	for index := 1; index < len(commitTimes); index++ {
+		pauses = append(pauses, commitTimes[index].Sub(commitTimes[index-1]))
+	}
+	slices.Sort(pauses)
+	return pauses[len(pauses)-2]
+}
