@@ -12,4 +12,4 @@
 
 **Test.** `operations/schema_script_precedes_pending_ddl.sh`.
 
-**Cost.** The command waits for up to `--timeout`, and needs a relay once the subscriber has a position. The script for a stopped or copying subscription can still add a constraint that its backlog violates, which is a conflict.
+**Cost.** The command waits for up to `--timeout`, and needs a relay once the subscriber has a position.

@@ -5,21 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pgfanout/internal/apply"
-	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/cli/schemadiff"
 	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/logreader"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/publication"
 )
 
 // schemaBacklog keeps `verify --schema` from printing SQL that would overtake the subscriber's pending transactions. That could add
@@ -38,27 +39,36 @@ func compareSchemaAfterBacklog(ctx context.Context, cfg *config.Config, subscrip
 	}
 	defer collector.Relays.Close()
 	b := schemaBacklog{collector: collector, subscription: subscription, timeout: timeout}
-	appliedTargets, backlogErr := b.waitForBacklog(ctx)
+	applied, backlogErr := b.waitForBacklog(ctx)
 	result, err := compareSchema(ctx, cfg, subscription)
 	if err != nil || len(result.Differences) == 0 {
 		return result, err
 	}
 	if backlogErr == nil {
-		backlogErr = b.requireSameNames(ctx, appliedTargets)
+		backlogErr = b.requireSameNames(ctx, applied)
 	}
 	if backlogErr == nil { // a constraint may be newer than the first wait
-		_, backlogErr = b.waitForBacklog(ctx)
+		applied, backlogErr = b.waitForBacklog(ctx)
+	}
+	if backlogErr == nil {
+		backlogErr = b.requireNoRestriction(ctx, applied)
 	}
 	if backlogErr != nil {
 		return nil, fmt.Errorf("the schema differs, but the SQL must not precede the subscriber's pending transactions; "+
-			"run the command again after `pgfanout wait %s`: %w", subscription.Name, backlogErr)
+			"follow `pgfanout status` if it is stopped, and run the command again after `pgfanout wait %s`: %w", subscription.Name, backlogErr)
 	}
 	return result, nil
 }
 
-// waitForBacklog returns the slice at the subscriber's position, or nil if no change will continue from there. It awaits
+// appliedSchema is the publisher's schema at the subscriber's position.
+type appliedSchema struct {
+	state   *schema.State
+	backlog relayset.LogRange // empty unless the subscription is stopped or copying
+}
+
+// waitForBacklog returns nil if no change will continue from the subscriber's position. It awaits
 // neither a copy nor a stopped subscription, which may need the SQL to resume.
-func (b schemaBacklog) waitForBacklog(ctx context.Context) ([]publication.Table, error) {
+func (b schemaBacklog) waitForBacklog(ctx context.Context) (*appliedSchema, error) {
 	progress, err := apply.ReadProgress(ctx, b.subscription)
 	if failure.HasCode(err, failure.CodePromoted) {
 		return nil, nil
@@ -104,40 +114,86 @@ func (b schemaBacklog) waitForBacklog(ctx context.Context) ([]publication.Table,
 	} else if err != nil {
 		return nil, errors.Join(err, waitErr)
 	}
-	targets, _ := (&published.Publisher{State: states.Start}).ResolveTargets(b.subscription) // a publication may be missing there
-	return targets, nil
+	applied := &appliedSchema{state: states.Start}
+	if state != protocol.StateStreaming && state != protocol.StateDisconnected {
+		applied.backlog = relayset.LogRange{StartLSN: progress.AppliedLSN, EndLSN: lsn}
+	}
+	return applied, nil
 }
 
-// requireSameNames fails if the publisher has renamed or replaced a table or column of appliedTargets.
-func (b schemaBacklog) requireSameNames(ctx context.Context, appliedTargets []publication.Table) error {
-	if len(appliedTargets) == 0 {
+func (b schemaBacklog) readCurrentSlice(ctx context.Context) (sliceSchema, error) {
+	publisher, err := published.OpenPublisher(ctx, b.collector.Config)
+	if err != nil {
+		return sliceSchema{}, err
+	}
+	defer publisher.Close(ctx)
+	targets, err := publisher.ResolveTargets(b.subscription)
+	return sliceSchema{state: publisher.State, targets: targets}, err
+}
+
+// requireSameNames fails if the publisher has renamed or replaced an object of the applied slice.
+func (b schemaBacklog) requireSameNames(ctx context.Context, applied *appliedSchema) error {
+	if applied == nil {
 		return nil
 	}
-	publisher, err := published.OpenPublisher(ctx, b.collector.Config)
+	current, err := b.readCurrentSlice(ctx)
 	if err != nil {
 		return err
 	}
-	defer publisher.Close(ctx)
-	byOID, byName := map[pg.OID]*schema.Table{}, map[schema.TableName]*schema.Table{}
-	for _, applied := range published.ListDescriptors(appliedTargets) {
-		byOID[applied.OID], byName[applied.Name] = applied, applied
+	targets, _ := (&published.Publisher{State: applied.state}).ResolveTargets(b.subscription) // a publication may be missing there
+	if description := (sliceSchema{state: applied.state, targets: targets}).findRename(current); description != "" {
+		return newPendingDDLError(current.state, description)
 	}
-	targets, err := publisher.ResolveTargets(b.subscription)
-	for _, current := range published.ListDescriptors(targets) {
-		if applied := byOID[current.OID]; applied != byName[current.Name] || applied != nil && hasRenamedColumn(applied, current) {
-			return fmt.Errorf("table %s or one of its columns has been renamed or replaced since the subscriber's position", publisher.DecodeText(current.Name.String()))
-		}
-	}
-	return err
+	return nil
 }
 
-func hasRenamedColumn(before, after *schema.Table) bool {
-	for _, earlier := range before.Columns {
-		for _, later := range after.Columns {
-			if (earlier.Number == later.Number) != (earlier.Name == later.Name) {
-				return true
+var errAllTablesFound = errors.New("the first version of every table is known")
+
+// requireNoRestriction fails if the publisher's definition of a table may reject the rows of the backlog. It compares
+// that with the definition at the subscriber's position, or at the table's later creation.
+func (b schemaBacklog) requireNoRestriction(ctx context.Context, applied *appliedSchema) error {
+	if applied == nil || applied.backlog == (relayset.LogRange{}) {
+		return nil
+	}
+	current, err := b.readCurrentSlice(ctx)
+	if err != nil {
+		return err
+	}
+	unchecked := current.listRelations(false)
+	var lastState *schema.State
+	checkState := func(state *schema.State) error {
+		if state == lastState {
+			return nil
+		}
+		var absent []schema.Relation
+		for _, after := range unchecked {
+			if before, exists := state.Relations.Find(after.Table.OID); !exists {
+				absent = append(absent, after)
+			} else if restriction := findRestriction(before, after); restriction != "" {
+				return newPendingDDLError(state, fmt.Sprintf("table %s %s", after.Table.Name, restriction))
 			}
 		}
+		if lastState, unchecked = state, absent; len(unchecked) == 0 {
+			return errAllTablesFound
+		}
+		return nil
 	}
-	return false
+	if err = checkState(applied.state); err == nil {
+		task.Poll(ctx, promotePollInterval, cmp.Or(b.timeout, time.Minute), func() bool {
+			statuses, errs := b.collector.Relays.GetStatuses(ctx)
+			return !slices.Contains(errs, nil) ||
+				slices.ContainsFunc(statuses, func(current *protocol.Status) bool {
+					return current != nil && current.Relay.EndLSN >= applied.backlog.EndLSN
+				})
+		})
+		err = b.collector.Relays.ReadLog(ctx, applied.backlog, func(reader *logreader.Reader, _ entry.Message) error { return checkState(reader.State) })
+	}
+	if errors.Is(err, errAllTablesFound) {
+		return nil
+	}
+	return err // a table that is still unchecked is newer than the script
+}
+
+func newPendingDDLError(state *schema.State, description string) error {
+	return errors.New(datum.DecodeText(state, description) + " since the subscriber's position")
 }
