@@ -11,3 +11,5 @@ that had not exited yet, but `Kill` waits for that. The reuse is inferred from t
 **Fix.** `pgserver.Server.Start` knows that its postmaster has exited, and removes the lock file. Any test that kills a server could fail this way.
 
 **Test.** `TestKilledServerStartsAfterItsProcessIDIsReused`.
+
+**Cost.** None.

@@ -12,6 +12,9 @@ such a host counts as unreachable, and the runbook says so.
 
 **Fix.** The comparison is recorded after the position.
 
+**Same mistake.** A relay's status read the publisher's primary before the time of its last check. It now reads the time first. That was found by reading;
+the interval was between two statements, and no test reaches it.
+
 **Cost.** None: `wait` needs the new position in any case.
 
 **Test.** `VARIANT=slow_recovery` of the script extends the recovery with a lock. It fails without the fix.

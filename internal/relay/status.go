@@ -23,13 +23,14 @@ func readClock() protocol.RelayTime {
 func (r *relay) getRelayStatus() protocol.RelayStatus {
 	current := r.health.getState()
 	metadata := r.store.GetMetadata()
+	primaryCheckTime := r.hosts.GetPrimaryCheckTime() // a later reading could be that of primary's successor
 	primary := r.hosts.GetLastPrimary()
 	status := protocol.RelayStatus{
 		Name: r.name, State: current.state, NeedsRebuild: current.needsRebuild, BootstrapID: metadata.BootstrapID, SystemID: metadata.SystemID,
 		PublisherLSN: primary.Status.FlushLSN, CheckpointLSN: r.store.GetCheckpoint().LSN, OldestActiveLSN: metadata.OldestActive.LSN,
 		MaxLogSize: r.getMaxLogSize(), MaxSlotLag: int64(r.config.getConfig().MaxSlotLag),
 		AcceptedIncarnation: metadata.AcceptedIncarnation, FormerPrimaries: metadata.FormerPrimaries,
-		Database: metadata.Database, PrimaryCheckAge: time.Since(r.hosts.GetPrimaryCheckTime()),
+		Database: metadata.Database, PrimaryCheckAge: time.Since(primaryCheckTime),
 	}
 	if current.err != nil {
 		status.Error = failure.DescribeError(current.err, "NAME")
