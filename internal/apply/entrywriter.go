@@ -110,8 +110,12 @@ var errStreamHeld = fmt.Errorf("an entry requires a copy, so %w", errRestart)
 // that with the position before the entry, and returns errStreamHeld.
 func (w *entryWriter) recordPendingCopy(required entry.CopyRequired) error {
 	w.logger.Info("a table must be copied", "table", toUTF8(w.info.Encoding, required.Table.String()), "reason", toUTF8(w.info.Encoding, required.Reason))
-	w.sequencer.AddPendingCopy(entry.PendingCopy{Table: required.Table, Mode: required.Mode, LSN: w.header.LSN})
-	if required.Mode != entry.CopyModeHold {
+	pending := entry.PendingCopy{Table: required.Table, Mode: required.Mode, LSN: w.header.LSN}
+	if w.header.Kind == entry.Copy {
+		pending.Mode = entry.CopyModeExclude
+	}
+	w.sequencer.AddPendingCopy(pending)
+	if !pending.IsHeld() {
 		return nil
 	}
 	if err := w.sequencer.StoreState(); err != nil {

@@ -14,6 +14,8 @@ type Departure struct {
 	LSN   pg.LSN
 	// Name is the present name of the subscriber's table.
 	Name schema.TableName
+
+	canceled canceledCopy
 }
 
 // recordHeldDepartures takes the result of listDepartedTables. A transaction that alters the slice follows its own change.
@@ -33,8 +35,8 @@ func (f *Filter) recordHeldDepartures(departures []schema.TableChange) {
 	header := f.getHeader()
 	f.stableLSN, f.resentLSN = header.EndLSN, 0
 	for _, departure := range departures {
-		if departure.StillExists {
-			f.heldDepartures[departure.GetTableOID()] = Departure{State: f.details.previousState, LSN: header.LSN, Name: departure.Before.Table.Name}
+		if canceled := f.canceledByOID[departure.GetTableOID()]; departure.StillExists && !canceled.isAbsent {
+			f.heldDepartures[departure.GetTableOID()] = Departure{State: f.details.previousState, LSN: header.LSN, Name: departure.Before.Table.Name, canceled: canceled}
 			delete(f.heldNames, departure.Before.Table.Name)
 		}
 	}
@@ -62,11 +64,21 @@ func (f *Filter) restoreDepartedTarget(r *route) (_ *route, err error) {
 			target = f.buildDepartedTarget(oid, departure)
 			f.departedTargets[oid] = target
 		}
-		if target == nil || f.takePrepareLSN != nil && f.isAwaitingCopy(target) {
+		if target == nil {
 			continue
 		}
-		if index := slices.IndexFunc(target.Sources, func(source Source) bool { return source.Table.OID == r.input.OID }); index >= 0 {
+		switch index := slices.IndexFunc(target.Sources, func(source Source) bool { return source.Table.OID == r.input.OID }); {
+		case index < 0:
+		case f.takePrepareLSN == nil || !f.isAwaitingCopy(target):
 			return f.restorePreparedActions(target.newRoute(target.Sources[index], r.input, false), *target.state)
+		default:
+			canceled := departure.canceled
+			if canceled.target != nil {
+				canceled.target = intersectTargets(canceled.target, target)
+			}
+			if restored := f.newCanceledRoute(member{target: target, source: target.Sources[index]}, r.input, canceled); restored != nil {
+				return restored, nil
+			}
 		}
 	}
 	return f.omitUnpublishedTable(r)

@@ -47,6 +47,7 @@ type Filter struct {
 	routeCache
 	openEntry
 	resendState
+	canceledCopies
 
 	isFixed   bool   // Schema messages do not change state
 	stableLSN pg.LSN // the end of the last entry for which MayAffectOtherTables holds, or 0
@@ -276,6 +277,11 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		}
 		return r
 	}
+	if isPublished {
+		if r := f.newCanceledRoute(member, table, f.canceledByOID[member.target.Table.OID]); r != nil {
+			return r
+		}
+	}
 	r := &route{id: table.ID, input: table}
 	if f.slice.missingErr != nil && !isPublished && !f.isFixed {
 		// The missing publication may be meant to contain this table.
@@ -294,6 +300,9 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 
 // failChange replaces a change with a Failure message, unless the entry already has one.
 func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
+	if f.markIncomplete(r.target) {
+		return dst
+	}
 	if f.hasEarlierFilter(r) {
 		return f.holdForWidening(dst, r)
 	}

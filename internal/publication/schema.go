@@ -139,6 +139,9 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 	for _, requireCopy := range requireCopies {
 		dst = requireCopy(dst)
 	}
+	for index := range effect.targets {
+		f.recordCanceledCopy(effect.replaced.findPredecessor(&effect.targets[index]), &effect.targets[index])
+	}
 	return dst, nil
 }
 

@@ -179,7 +179,7 @@ func (s *Settings) AddPendingCopy(added entry.PendingCopy) {
 		return
 	}
 	pending := &s.CopyTables[index]
-	if !pending.IsHeld() && added.Mode != entry.CopyModeWiden {
+	if !pending.IsHeld() && added.Mode != entry.CopyModeWiden || added.Mode == entry.CopyModeExclude {
 		pending.Mode = added.Mode
 	}
 	if pending.LSN == 0 {

@@ -18,6 +18,8 @@ const (
 	// CopyModeWiden continues with the table's earlier rows and columns, which are among the later ones. For a
 	// copy that only an operator has requested, they are the same.
 	CopyModeWiden
+	// CopyModeExclude is CopyModeHold for a table whose changes the applier could not apply in a Copy entry, which must omit them all.
+	CopyModeExclude
 )
 
 // CopyRequired states that row changes alone no longer keep a table equal to its slice.
@@ -58,7 +60,7 @@ type PendingCopy struct {
 }
 
 // IsHeld reports whether the stream is held for the copy.
-func (p PendingCopy) IsHeld() bool { return p.Mode == CopyModeHold }
+func (p PendingCopy) IsHeld() bool { return p.Mode == CopyModeHold || p.Mode == CopyModeExclude }
 
 // PrepareEffect tells how a copy affects a transaction that is prepared at the copy's position.
 type PrepareEffect uint8

@@ -142,8 +142,8 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 
 // sendSkippedEntries fails if the entries need a copy of more tables than were selected, because the log has lost a Prepare entry since.
 func (w *switchWriter) sendSkippedEntries(ctx context.Context, selected *selection, endLSN pg.LSN, next messageHandler) error {
-	required, err := w.readSkippedEntries(ctx, endLSN, selected.excluded, selected.transient.newRemover(next))
-	if err == nil && slices.ContainsFunc(required, func(name schema.TableName) bool { return !selected.excluded[name] }) {
+	filter, err := w.readSkippedEntries(ctx, endLSN, selected, selected.transient.newRemover(next))
+	if err == nil && slices.ContainsFunc(filter.ListAwaitingCopy(), func(name schema.TableName) bool { return !selected.excluded[name] }) {
 		return protocol.NewError(protocol.CodeCopyOutdated, "the change log no longer has a prepared transaction that committed during the copy")
 	}
 	return err

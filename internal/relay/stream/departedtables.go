@@ -23,8 +23,11 @@ type departureChecker struct {
 	isCopied    map[pg.OID]bool
 }
 
-// checkDepartedTables fails if such a table lacks its part of a deleted Prepare entry, or is a kept partition that lacks inserts.
+// checkDepartedTables fails if such a table is incomplete, lacks its part of a deleted Prepare entry, or is a kept partition that lacks inserts.
 func (w *switchWriter) checkDepartedTables(ctx context.Context, selected *selection, endLSN pg.LSN) error {
+	if name := selected.incompleteTable; name != (schema.TableName{}) {
+		return newDepartureFailure(name).WithTable(name)
+	}
 	startLSN := w.Position
 	if len(selected.excluded) > len(selected.targets) {
 		startLSN = w.getOmissionLSN()
@@ -107,6 +110,10 @@ func (c *departureChecker) requireCopied(oid pg.OID) error {
 	if pending.IsRequested {
 		return nil
 	}
+	return newDepartureFailure(source.Table.Name).WithTable(pending.Table)
+}
+
+func newDepartureFailure(name schema.TableName) *failure.Error {
 	return failure.New(failure.CodeCopyRequired, "%s left the publication while it awaited a copy, so the subscriber lacks its last changes; "+
-		"a resync continues without them", source.Table.Name).WithTable(pending.Table)
+		"a resync continues without them", name)
 }

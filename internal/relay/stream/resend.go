@@ -3,6 +3,7 @@ package stream
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
@@ -56,6 +57,15 @@ func (h *deliveryHistory) ReadDeparture(prepareLSN pg.LSN, target pg.OID) (publi
 	}
 	state, err := h.readState(position.DepartureLSN)
 	return publication.Departure{State: state, LSN: position.DepartureLSN, Name: position.RetiredName.ToSchema()}, err
+}
+
+// readRetainedState returns nil if the log no longer has lsn.
+func (h *deliveryHistory) readRetainedState(lsn pg.LSN) (*schema.State, error) {
+	state, err := h.readState(lsn)
+	if errors.Is(err, changelog.ErrBelowFloor) {
+		err = nil
+	}
+	return state, err
 }
 
 func (h *deliveryHistory) readState(lsn pg.LSN) (_ *schema.State, err error) {

@@ -45,6 +45,8 @@ type selection struct {
 	excluded  nameSet
 	transient *transientTables
 	altered   nameSet // see entry.CopyStart
+	// incompleteTable is the result of publication.Filter.GetIncompleteTable for the entries that a held stream skips.
+	incompleteTable schema.TableName
 }
 
 // copyPlanner finds in the change log which tables a copy includes, and what their staged rows lack. It sends nothing.
@@ -63,12 +65,11 @@ func (p *copyPlanner) selectTargets(ctx context.Context, endLSN pg.LSN) (*select
 	if err != nil {
 		return nil, err
 	}
-	transient := &transientTables{}
-	altered := nameSet{}
-	excluded, err := p.listExcluded(ctx, endLSN, func() messageHandler { return altered.newAlteredCollector(transient.newCollector()) })
-	if err != nil {
+	selected := &selection{state: state, transient: &transientTables{}, altered: nameSet{}}
+	if err = p.findExcluded(ctx, endLSN, selected); err != nil {
 		return nil, err
 	}
+	excluded := selected.excluded
 	targets, err := publication.ResolveSlice(state, p.Publications)
 	targets = slices.DeleteFunc(targets, func(target publication.Table) bool { return excluded != nil && !excluded[target.Table.Name] })
 	for index := 0; err == nil && index < len(targets); index++ {
@@ -77,41 +78,49 @@ func (p *copyPlanner) selectTargets(ctx context.Context, endLSN pg.LSN) (*select
 	if err != nil {
 		return nil, p.newBlockedError(err)
 	}
-	return &selection{state: state, targets: targets, excluded: excluded, transient: transient, altered: altered}, nil
+	selected.targets = targets
+	return selected, nil
 }
 
-// listExcluded returns selection.excluded, and passes the entries that a held stream skips to a collector. They can require further
+// findExcluded sets the fields of selected that follow from the pending copies and the entries that a held stream skips. Those can require further
 // copies, and so can the absence of those tables from the start, so the search repeats.
-func (p *copyPlanner) listExcluded(ctx context.Context, endLSN pg.LSN, newCollector func() messageHandler) (nameSet, error) {
+func (p *copyPlanner) findExcluded(ctx context.Context, endLSN pg.LSN, selected *selection) error {
 	if p.Position == 0 {
-		return nil, nil
+		return nil
 	}
 	excluded := nameSet{}
+	selected.excluded = excluded
 	for _, pending := range p.PendingCopies {
 		excluded[pending.Table] = true
 	}
 	for previousCount := 0; p.IsHeld() && len(excluded) > previousCount; {
 		previousCount = len(excluded)
-		required, err := p.readSkippedEntries(ctx, endLSN, excluded, newCollector())
+		filter, err := p.readSkippedEntries(ctx, endLSN, selected, selected.altered.newAlteredCollector(selected.transient.newCollector()))
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for _, name := range required {
+		for _, name := range filter.ListAwaitingCopy() {
 			excluded[name] = true
 		}
+		selected.incompleteTable = filter.GetIncompleteTable()
 	}
-	return excluded, nil
+	return nil
 }
 
 // readSkippedEntries passes to next the contents of the transactions that commit after the position of
-// a held stream, without the rows of the excluded tables. It returns the tables that await a copy at endLSN.
-func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, excluded nameSet, next messageHandler) ([]schema.TableName, error) {
+// a held stream, without the rows of the copied tables. It returns their filter, which is at endLSN.
+func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, selected *selection, next messageHandler) (*publication.Filter, error) {
 	source, err := openCursor(ctx, p.getLogSource(), p.Position)
 	if err != nil {
 		return nil, err
 	}
 	defer source.close()
-	filter := publication.NewFilter(p.Publications, p.viewState(source.reader.GetState()), excluded.listNames())
+	filter := publication.NewFilter(p.Publications, p.viewState(source.reader.GetState()), selected.excluded.listNames())
+	filter.SetCopyState(selected.state)
+	history := p.newDeliveryHistory(ctx, endLSN)
+	if err = filter.SetPendingCopies(p.PendingCopies, p.Position, history.readRetainedState); err != nil {
+		return nil, err
+	}
 	contents := newUnwrapper(newMessageFilter(func(message entry.Message) (bool, error) {
 		return message.GetKind() != entry.MessageCopyRequired, nil
 	}, next))
@@ -121,7 +130,7 @@ func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, exc
 	p.connectFilter(ctx, filter, unskipped)
 	prepareLSNs := map[pg.LSN]pg.LSN{} // of the verdicts that the filter has yet to see
 	if p.IsTwoPhase {
-		filter.SetHeldDeliveryHistory(p.newDeliveryHistory(ctx, endLSN), p.Position, func(commitLSN pg.LSN) pg.LSN {
+		filter.SetHeldDeliveryHistory(history, p.Position, func(commitLSN pg.LSN) pg.LSN {
 			defer delete(prepareLSNs, commitLSN)
 			return prepareLSNs[commitLSN]
 		})
@@ -135,7 +144,7 @@ func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, exc
 		}
 		return true
 	}, p.newHeldResolver(ctx, filter, newFilterHandler(filter, unskipped))))
-	return filter.ListAwaitingCopy(), err
+	return filter, err
 }
 
 // newHeldResolver returns the resolver for the entries that a held stream skips. next passes them to filter, which requires

@@ -149,7 +149,7 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 }
 
 // holdForDeletedPrepare replaces a Prepare entry that the log no longer has with one that holds the stream. The copy
-// names no table: it has those of the transaction if that commits (see listExcluded), and none if it rolls back.
+// names no table: it has those of the transaction if that commits (see findExcluded), and none if it rolls back.
 func (o *Options) holdForDeletedPrepare(ctx context.Context, lsn pg.LSN) error {
 	messages := entry.AppendBegin(nil, &entry.Header{Kind: entry.Prepare, LSN: lsn, EndLSN: lsn + 1})
 	required := entry.CopyRequired{Reason: "the change log no longer has the transaction that was prepared at LSN " + lsn.String(), Mode: entry.CopyModeHold}

@@ -1,0 +1,173 @@
+package publication
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+)
+
+// A held stream omits the changes of an excluded target, because its snapshot has them. No snapshot has a target that leaves the
+// slice before the copy's position. The filter therefore passes its changes, for the rows and columns that both the subscriber's table
+// and the slice have. If they do not fit that table, the target is incomplete, and an operator decides.
+
+var errOutdatedRows = errors.New("the change needs rows that only a copy can deliver")
+
+// canceledCopy describes the subscriber's rows of an excluded target that the copy lacks. For the zero value, they equal its slice.
+type canceledCopy struct {
+	target     *Table // the part of the slice that the subscriber has
+	isOutdated bool   // no change fits them
+	isAbsent   bool   // the target has entered the slice since its last copy, so it is in no prefix that readers see
+}
+
+// canceledCopies is the zero value unless the filter reads the entries that a held stream skips.
+type canceledCopies struct {
+	copyState       *schema.State
+	canceledByOID   map[pg.OID]canceledCopy
+	isRequested     map[schema.TableName]bool // see entry.PendingCopy
+	incompleteTable schema.TableName
+}
+
+// SetCopyState precedes the entries that a held stream skips. copyState is in force at their end.
+func (f *Filter) SetCopyState(copyState *schema.State) {
+	f.canceledCopies = canceledCopies{copyState: copyState, canceledByOID: map[pg.OID]canceledCopy{}, isRequested: map[schema.TableName]bool{}}
+}
+
+// SetPendingCopies follows SetCopyState. readState returns the state before the entry at an LSN, or nil if the log no longer has it.
+func (f *Filter) SetPendingCopies(pendingCopies []entry.PendingCopy, position pg.LSN, readState func(pg.LSN) (*schema.State, error)) error {
+	byName := map[schema.TableName]entry.PendingCopy{}
+	for _, pending := range pendingCopies {
+		byName[pending.Table], f.isRequested[pending.Table] = pending, pending.IsRequested
+	}
+	for oid, relation := range f.state.Relations.All() {
+		pending, isPending := byName[relation.Table.Name]
+		if !isPending || !f.isCopyCanceled(f.slice.findTarget(oid)) {
+			continue
+		}
+		canceled := canceledCopy{isAbsent: pending.Mode == entry.CopyModeOmit, isOutdated: pending.Mode == entry.CopyModeExclude || pending.LSN == 0}
+		if pending.LSN != 0 && pending.LSN < position && !canceled.isAbsent {
+			state, err := readState(pending.LSN)
+			if err != nil {
+				return err
+			}
+			var earlier *Table // a slot retains the log for entry.CopyModeWiden
+			if state != nil {
+				earlier = newLazySlice(state, f.publications).findTarget(oid)
+			}
+			if target := f.slice.findTarget(oid); earlier == nil {
+				canceled.isAbsent = true
+			} else {
+				canceled.target = intersectTargets(earlier, target)
+				canceled.isOutdated = canceled.isOutdated || earlier.relation.ID != target.relation.ID
+			}
+		}
+		f.canceledByOID[oid] = canceled
+	}
+	return nil
+}
+
+// GetIncompleteTable returns the first target with a change that neither the output nor the copy has, or the zero value.
+func (c *canceledCopies) GetIncompleteTable() schema.TableName { return c.incompleteTable }
+
+// isInCopySlice is true for a filter that has no copy's state.
+func (f *Filter) isInCopySlice(oid pg.OID) bool {
+	return f.copyState == nil || resolveRules(f.copyState, f.publications, oid) != nil
+}
+
+// isCopyCanceled accepts nil.
+func (f *Filter) isCopyCanceled(target *Table) bool {
+	return target != nil && f.excluded[target.Table.Name] && !f.isInCopySlice(target.Table.OID)
+}
+
+// recordCanceledCopy follows a target through the open entry's change, after its copy was required. predecessor may be nil or another table.
+func (f *Filter) recordCanceledCopy(predecessor, target *Table) {
+	oid := target.Table.OID
+	if !f.isCopyCanceled(target) {
+		return
+	}
+	if predecessor == nil {
+		f.canceledByOID[oid] = canceledCopy{isAbsent: true}
+		return
+	}
+	canceled := f.canceledByOID[predecessor.Table.OID]
+	if canceled.isOutdated = canceled.isOutdated || !hasOnlyOtherRules(predecessor, target, f.details.change); !canceled.isOutdated {
+		canceled.target = intersectTargets(cmp.Or(canceled.target, predecessor), target)
+	}
+	f.canceledByOID[oid] = canceled
+}
+
+// hasOnlyOtherRules reports whether change leaves each row that both versions of a target select as the subscriber has it.
+// A subscriber can give the rows of a renamed target that awaits a copy to another table.
+func hasOnlyOtherRules(previous, target *Table, change *schema.Change) bool {
+	earlier, later := previous.relation, target.relation
+	hasNewColumn := slices.ContainsFunc(target.Table.Columns, func(column schema.Column) bool { return earlier.FindColumnByNumber(column.Number) < 0 })
+	return keepsStoredValues(previous, target, change) && earlier.Name == later.Name && !hasNewColumn && target.findNonHeapSource() == nil &&
+		slices.Equal(previous.GetSourceOIDs(), listExistingOIDs(target, change)) && (previous.IsFullyPublished || !target.IsFullyPublished)
+}
+
+// intersectTargets returns later with only the rows and columns that earlier, another version of it, has too.
+func intersectTargets(earlier, later *Table) *Table {
+	common := *later
+	columns := slices.DeleteFunc(slices.Clone(later.Table.Columns), func(column schema.Column) bool { return earlier.Table.FindColumnByNumber(column.Number) < 0 })
+	if len(columns) < len(later.Table.Columns) {
+		common.Table = later.newDescriptor(columns, later.Table)
+	}
+	common.actionFilters = map[schema.Action][]RowFilter{}
+	for _, action := range rowActions {
+		common.actionFilters[action] = intersectFilters(earlier.actionFilters[action], later.actionFilters[action])
+	}
+	return &common
+}
+
+func intersectFilters(earlier, later []RowFilter) []RowFilter {
+	formatJunction := func(operator string, trees ...string) string {
+		return "{BOOLEXPR :boolop " + operator + " :args (" + strings.Join(trees, " ") + ")}"
+	}
+	switch {
+	case coversFilters(earlier, later):
+		return later
+	case coversFilters(later, earlier):
+		return earlier
+	}
+	return []RowFilter{{Tree: formatJunction("and", formatJunction("or", getDistinctTrees(earlier)...), formatJunction("or", getDistinctTrees(later)...))}}
+}
+
+// newCanceledRoute returns the route of a source whose target is excluded, or nil if its changes are omitted.
+func (f *Filter) newCanceledRoute(current member, input *schema.Table, canceled canceledCopy) *route {
+	if !f.isCopyCanceled(current.target) || f.isInCopySlice(input.OID) || canceled.isAbsent || f.isRequested[current.target.Table.Name] {
+		return nil
+	}
+	if !canceled.isOutdated {
+		return cmp.Or(canceled.target, current.target).newRoute(current.source, input, false)
+	}
+	r := current.target.newRoute(current.source, input, false)
+	r.rejectChanges(errOutdatedRows)
+	return r
+}
+
+// rejectChanges makes every published change of the route fail.
+func (r *route) rejectChanges(cause error) {
+	r.columnErr, r.insert.err, r.update.err, r.delete.err = cause, cause, cause, cause
+}
+
+// markIncomplete takes a target with a change that cannot be delivered, and reports whether isCopyCanceled holds. Nothing needs the
+// last rows of a fully published table that the publisher drops before the copy's position.
+func (f *Filter) markIncomplete(target *Table) bool {
+	if !f.isCopyCanceled(target) {
+		return false
+	}
+	oid := target.Table.OID
+	if canceled := f.canceledByOID[oid]; !canceled.isOutdated { // later changes can depend on this one
+		canceled.isOutdated = true
+		f.canceledByOID[oid] = canceled
+		f.discardRoutes()
+	}
+	if _, exists := f.copyState.Relations.Find(oid); exists || !target.IsFullyPublished {
+		f.incompleteTable = cmp.Or(f.incompleteTable, target.Table.Name)
+	}
+	return true
+}
