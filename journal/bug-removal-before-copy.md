@@ -1,9 +1,25 @@
-# A table that left the publication before its copy lacked earlier commits (open)
+# A table that left the publication before its copy lacked earlier commits
 
 **Found by** an independent test of the fixes for resent PREPAREs, by a model (`corrections/removal_before_copy_splits_transaction`). Release 0.3.0 has it too.
 
 **Symptom.** The subscriber had only the part of a transaction in the table that stayed published.
 
-**Cause.** A paused stream omits the changes of a table that awaits a copy, and the table's departure cancels that copy.
+**Cause.** A paused stream omits the changes of a table that awaits a copy, and the table's departure cancels that copy. The omission goes by name and begins with the pause, so it also hit a table whose successor or whose later return needed the copy.
 
-**Open.** No fix was attempted. `departureChecker` stops for kept partitions in the same situation, but a stop for every table would block the removal of one whose copy fails.
+**Fix.** The filter knows the slice at the copy's position, and omits a table's changes only if that slice has its rows. For any other table:
+
+- If only its filter or column list has changed, it gets the changes of the rows and columns that all versions have. The subscriber has those rows, and none is outside the slice.
+- If it has entered the slice and was never copied, it gets none, as in a stream that is not paused.
+- If a change needs rows that only the copy had, as after a rewrite, a rename, a new column or a partition's removal, the subscription stops. `resync --table` continues without those changes. A fully published table that the publisher has also dropped causes no stop.
+
+The applier can itself ask for the omission, before an operator runs DDL that would give the pending rows another meaning. It now records that as `CopyModeExclude`, which counts as the third case.
+
+**Rejected.**
+
+- A stop for every such table. Its remedy loses the same commits, and a narrowed filter needs none.
+- Copying the departed table from the snapshot, or keeping the earlier filter in force. Both send rows from outside the slice.
+- Taking the table out of the excluded set. Its schema changes would then differ from those that the applier had asked a copy for, and it would ask forever.
+
+**Test.** `testbed/compat/testdata/canceled_copies.txt`, and the script.
+
+**Cost.** Removing a table whose copy cannot succeed, as under a refused filter, needs one `resync --table` if the table was written meanwhile. A row outside the last filter stays as it was, so a delivered change can conflict with it in a unique index.

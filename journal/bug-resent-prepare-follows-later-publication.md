@@ -9,7 +9,7 @@
 **Fix.** While a PREPARE is unresolved, the applier records the position of each table's copy and departure, and sends those with its stream request.
 
 - For a table that is not fully published, the entry has the actions at its PREPARE, or at that table's last copy if that is later.
-- It keeps its rows of a table that has left since, with the filters and columns of the departure, under the name that the subscriber's table has now. A type that a published column shares has its present version. That excludes a table that awaited a copy then, or that the subscriber has dropped or given to another subscription.
+- It keeps its rows of a table that has left since, with the filters and columns of the departure, under the name that the subscriber's table has now. A type that a published column shares has its present version. That excludes a table that awaited its first copy then, or that the subscriber has dropped or given to another subscription.
 - A publication that is missing at the position, as during a rename, does not stop an entry that had it at its PREPARE.
 - A paused copy applies the same rules to each transaction whose verdict it passes, unless that transaction alters a publication itself. The filter notes the departures within the pause.
 - Such a transaction records its XID, so that `pgfanout.has_later_rows` does not take its rows for local ones when the table returns.
@@ -27,5 +27,3 @@
 **Test.** `testbed/compat/testdata/resent_prepares.txt`, and the scripts.
 
 **Cost.** Two tables in the store, one field in the stream request, and a second read of the log near the resent entries. A local change of a retired table can now conflict with such a transaction; repairing the row or dropping the table resumes it.
-
-**Limit.** The rows of the retired table are omitted, as the publications at the commit prescribe, where the relay cannot know that table: after a change of a type that no published table outside a pending copy uses, or if its name is reused within the pause that passes the verdict (`resend/resent_prepare_omits_retired_table_with_altered_type`, open).

@@ -6,6 +6,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/protocol"
 )
 
 // controlTimeout bounds a query on a connection that writes no rows.
@@ -22,6 +23,10 @@ type controlConnection struct {
 	// lastDepartureLSN is above the Prepare entries that can have rows of a retired table.
 	lastDepartureLSN pg.LSN
 	isDeparted       map[pg.OID]bool // the publisher's OIDs of such tables
+	// mayGetPreparedRows has those of isDeparted whose departure follows a PREPARE and precedes its verdict.
+	mayGetPreparedRows map[pg.OID]bool
+	isForgotten        map[pg.OID]bool          // by forgetDeparture
+	tablePositions     []protocol.TablePosition // at the start of the session
 }
 
 // runWithTimeout runs queries on the connection. They outlast the session's cancellation, which would

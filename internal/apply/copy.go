@@ -43,6 +43,7 @@ type copyWriter struct {
 
 	preparesToResend []pg.LSN
 	alteredTables    []schema.TableName // see entry.CopyStart
+	departures       []entry.Departure  // likewise
 	shouldSwap       bool
 	installedTables  map[schema.TableName]bool
 	claimedTables    map[schema.TableName]*target.Table
@@ -89,11 +90,15 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 			return err
 		}
 	}
-	w.alteredTables = start.AlteredTables
+	w.alteredTables, w.departures = start.AlteredTables, start.Departures
+	for _, departure := range start.Departures {
+		w.mayGetPreparedRows[departure.Table] = true
+	}
 	w.claimedTables = map[schema.TableName]*target.Table{}
 	w.installedTables = map[schema.TableName]bool{}
 	var ids []schema.TableID
 	for _, source := range w.staged.ListSources() {
+		delete(w.mayGetPreparedRows, source.OID)
 		w.tables.putSource(source)
 		ids = append(ids, source.ID)
 	}

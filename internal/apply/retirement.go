@@ -187,10 +187,20 @@ func (e tableClaimer) hasLaterRows(table pg.OID) (hasRows bool, err error) {
 // saveRetiredRows copies the rows of a table that is about to be reused to a new retired table, unless schema_changes
 // is "all". That has no grants, and no policy if the table has row security.
 func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
-	if e.mode == config.SchemaChangesAll || !table.IsReplicated {
+	if !table.IsReplicated {
 		return nil
 	}
-	if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
+	// The lock releases each prepared transaction that would otherwise commit rows of the former table in this one.
+	if err := e.executeSQL("LOCK " + table.GetSQLName() + " IN SHARE MODE"); err != nil {
+		return err
+	}
+	if e.mode == config.SchemaChangesAll {
+		return e.forgetDeparture(table.Ownership.PublisherOID)
+	}
+	ownership := store.Ownership{State: store.ObjectRetired}
+	if e.mayGetPreparedRows[table.Ownership.PublisherOID] {
+		ownership.PublisherOID = table.Ownership.PublisherOID
+	} else if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
 		return err
 	}
 	var name schema.TableName
@@ -217,8 +227,11 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 			ScriptSQL: creation + protection + "; DELETE FROM " + table.GetSQLName(),
 		}}
 	})
+	if err == nil && ownership.PublisherOID != 0 {
+		err = e.store.AddTables(e.sessionContext, name)
+	}
 	if err != nil {
 		return err
 	}
-	return e.executeSQL(e.store.ID.GetOwnershipSQL(store.ClassRelation, name.Quote(), store.Ownership{State: store.ObjectRetired}))
+	return e.executeSQL(e.store.ID.GetOwnershipSQL(store.ClassRelation, name.Quote(), ownership))
 }

@@ -2,12 +2,14 @@ package apply
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -18,15 +20,16 @@ import (
 // loadTablePositions returns the records that concern the unresolved Prepare entries of sequencer.
 func (c *controlConnection) loadTablePositions(ctx context.Context, sequencer *order.Sequencer) ([]protocol.TablePosition, error) {
 	positions, err := c.store.ListTablePositions(ctx, sequencer.GetState().GetRestartLSN(sequencer.ListAdopted()))
-	c.isDeparted = map[pg.OID]bool{}
+	c.isDeparted, c.isForgotten = map[pg.OID]bool{}, map[pg.OID]bool{}
 	for _, position := range positions {
 		c.isDeparted[position.OID] = position.DepartureLSN != 0
 		c.lastDepartureLSN = max(c.lastDepartureLSN, position.DepartureLSN)
 	}
+	c.tablePositions, c.mayGetPreparedRows = positions, maps.Clone(c.isDeparted)
 	return positions, err
 }
 
-// recordDepartures disregards a table that awaits a copy, because the changes of a Prepare entry need not fit its rows.
+// recordDepartures disregards a table whose changes the stream omits, or whose rows an operator has given up.
 func (w *entryWriter) recordDepartures(changes []*schema.TableChange) error {
 	if w.header.Kind == entry.Prepare || w.sequencer.GetSettings().Generation == 0 {
 		return nil
@@ -36,18 +39,49 @@ func (w *entryWriter) recordDepartures(changes []*schema.TableChange) error {
 		return state.Position.LSN, state.GetRestartLSN(w.sequencer.ListAdopted()) < state.Position.LSN
 	})
 	for _, change := range changes {
-		isPending := func(pending entry.PendingCopy) bool { return pending.Table == change.Before.Table.Name }
-		if change.After != nil || !change.StillExists || slices.ContainsFunc(w.sequencer.GetSettings().CopyTables, isPending) {
+		isPending := func(pending entry.PendingCopy) bool {
+			return pending.Table == change.Before.Table.Name && (pending.Mode != entry.CopyModeWiden || pending.LSN == 0 || pending.IsRequested)
+		}
+		if change.After != nil || !change.StillExists {
 			continue
 		}
 		w.isDeparted[change.GetTableOID()] = true
+		if w.header.Kind == entry.Copy || slices.ContainsFunc(w.sequencer.GetSettings().CopyTables, isPending) { // see entry.CopyStart.Departures
+			continue
+		}
 		if lsn, hasUnresolvedPrepare := getPosition(); hasUnresolvedPrepare {
+			w.mayGetPreparedRows[change.GetTableOID()] = true
 			if err := w.store.RecordDeparture(w.sessionContext, change.GetTableOID(), lsn); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// forgetDeparture records that the subscriber no longer has the rows of a retired table.
+func (c *controlConnection) forgetDeparture(publisherOID pg.OID) error {
+	if !c.mayGetPreparedRows[publisherOID] {
+		return nil
+	}
+	c.isForgotten[publisherOID] = true
+	return c.store.RecordDeparture(c.sessionContext, publisherOID, 0)
+}
+
+// resolveRetiredName returns a descriptor with the present name of its table, which earlier DDL of a Copy entry can have retired and renamed.
+func (w *entryWriter) resolveRetiredName(ctx context.Context, source *schema.Table) (*schema.Table, error) {
+	if w.header.Kind != entry.Copy || !w.isDeparted[source.OID] || !w.mayGetPreparedRows[source.OID] {
+		return source, nil
+	}
+	name, err := w.store.FindRetiredName(ctx, source.OID)
+	if name != (schema.TableName{}) && name != source.Name {
+		source = new(*source)
+		source.Name = name
+	} else if successor := w.schema.tablesByName[source.Name]; err == nil && successor != nil && successor.change.GetTableOID() != source.OID {
+		err = failure.New(failure.CodeCopyRequired, "a prepared transaction has rows of the former table of that name, which has left the publication; "+
+			"a resync continues without them").WithTable(source.Name)
+	}
+	return source, err
 }
 
 func (w *copyWriter) queueTablePositions() {
@@ -59,6 +93,19 @@ func (w *copyWriter) queueTablePositions() {
 	}
 	if w.header.PrepareLSN == 0 {
 		return
+	}
+	for _, position := range w.tablePositions { // an operator's request gives up the rows of a retired table
+		isRequested := func(pending entry.PendingCopy) bool {
+			return pending.IsRequested && pending.Table == position.RetiredName.ToSchema()
+		}
+		if position.DepartureLSN != 0 && slices.ContainsFunc(w.settings.CopyTables, isRequested) {
+			w.store.ID.QueueDeparture(w.writer.Conn, position.OID, 0)
+		}
+	}
+	for _, departure := range w.departures {
+		if !w.isForgotten[departure.Table] {
+			w.store.ID.QueueDeparture(w.writer.Conn, departure.Table, departure.LSN)
+		}
 	}
 	for _, source := range w.staged.ListSources() {
 		w.store.ID.QueueTableCopy(w.writer.Conn, source.OID, w.header.EndLSN)

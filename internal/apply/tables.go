@@ -339,7 +339,9 @@ func (w *entryWriter) loadModel(source *schema.Table, isUncommitted bool) (model
 		return locked.MapDescriptor(source)
 	}
 	err = w.runWithTimeout(func(ctx context.Context) error {
-		model, err = target.Load(ctx, w.store.Conn, source)
+		if source, err = w.resolveRetiredName(ctx, source); err == nil {
+			model, err = target.Load(ctx, w.store.Conn, source)
+		}
 		return err
 	})
 	return model, err

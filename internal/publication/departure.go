@@ -1,9 +1,13 @@
 package publication
 
 import (
+	"cmp"
+	"maps"
+	"math"
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -12,8 +16,10 @@ type Departure struct {
 	// State is the last one with the target, and is in force at LSN.
 	State *schema.State
 	LSN   pg.LSN
-	// Name is the present name of the subscriber's table.
+	// Name is that of the subscriber's table. The applier finds one that an earlier message of a Copy entry has renamed.
 	Name schema.TableName
+	// HasLaterRows reports that the output for a held stream can have rows of the target after its departure.
+	HasLaterRows bool
 
 	canceled canceledCopy
 }
@@ -24,11 +30,6 @@ func (f *Filter) recordHeldDepartures(departures []schema.TableChange) {
 		return
 	}
 	clear(f.departedTargets)
-	for _, relation := range f.details.change.Relations {
-		if table := relation.Table; !slices.Contains(f.heldNames[table.Name], table.OID) {
-			f.heldNames[table.Name] = append(f.heldNames[table.Name], table.OID)
-		}
-	}
 	if !MayAffectOtherTables(f.details.previousState, f.details.change, f.publications) {
 		return
 	}
@@ -37,9 +38,18 @@ func (f *Filter) recordHeldDepartures(departures []schema.TableChange) {
 	for _, departure := range departures {
 		if canceled := f.canceledByOID[departure.GetTableOID()]; departure.StillExists && !canceled.isAbsent {
 			f.heldDepartures[departure.GetTableOID()] = Departure{State: f.details.previousState, LSN: header.LSN, Name: departure.Before.Table.Name, canceled: canceled}
-			delete(f.heldNames, departure.Before.Table.Name)
 		}
 	}
+}
+
+// GetHeldDepartures returns the departures in the entries that a held stream skips, without the tables that have returned,
+// and those whose changes an operator has given up.
+func (f *Filter) GetHeldDepartures() map[pg.OID]Departure {
+	departures := maps.Clone(f.heldDepartures)
+	maps.DeleteFunc(departures, func(oid pg.OID, departure Departure) bool {
+		return f.isInCopySlice(oid) || f.isRequested[departure.Name]
+	})
+	return departures
 }
 
 // restoreDepartedTarget takes a route without a target.
@@ -51,7 +61,10 @@ func (f *Filter) restoreDepartedTarget(r *route) (_ *route, err error) {
 	for _, ancestor := range listAncestors(f.state, relation) {
 		oid := ancestor.Table.OID
 		departure := f.heldDepartures[oid]
-		if departure.LSN <= f.resentLSN {
+		if departure.LSN > f.resentLSN {
+			departure.HasLaterRows = true
+			f.heldDepartures[oid] = departure
+		} else {
 			if departure, err = f.deliveryHistory.ReadDeparture(f.resentLSN, oid); err != nil {
 				return nil, err
 			} else if departure.State == nil {
@@ -61,14 +74,16 @@ func (f *Filter) restoreDepartedTarget(r *route) (_ *route, err error) {
 		f.details.isUsed, f.details.hasOwnRoutes = true, true
 		target, isBuilt := f.departedTargets[oid]
 		if !isBuilt {
-			target = f.buildDepartedTarget(oid, departure)
+			if target, err = f.buildDepartedTarget(oid, departure); err != nil {
+				return nil, err
+			}
 			f.departedTargets[oid] = target
 		}
 		if target == nil {
 			continue
 		}
 		switch index := slices.IndexFunc(target.Sources, func(source Source) bool { return source.Table.OID == r.input.OID }); {
-		case index < 0:
+		case index < 0, f.takePrepareLSN != nil && f.isInCopySlice(r.input.OID):
 		case f.takePrepareLSN == nil || !f.isAwaitingCopy(target):
 			return f.restorePreparedActions(target.newRoute(target.Sources[index], r.input, false), *target.state)
 		default:
@@ -84,36 +99,59 @@ func (f *Filter) restoreDepartedTarget(r *route) (_ *route, err error) {
 	return f.omitUnpublishedTable(r)
 }
 
-// buildDepartedTarget returns a target with the name and the types that the subscriber's table has, or nil if those are unknown.
-// The subscriber renames a retired table if another one needs its name, and alters a type only while a published column uses it.
-func (f *Filter) buildDepartedTarget(oid pg.OID, departure Departure) *Table {
-	state := departure.State
-	if slices.ContainsFunc(f.heldNames[departure.Name], func(other pg.OID) bool { return other != oid }) || resolveRules(state, f.publications, oid) == nil {
-		return nil
+// buildDepartedTarget returns a target with the name and the types that the subscriber's table has, or nil for a parent.
+// The subscriber alters a type only while a published column uses it.
+func (f *Filter) buildDepartedTarget(oid pg.OID, departure Departure) (*Table, error) {
+	target := newLazySlice(departure.State, f.publications).findTarget(oid)
+	if target == nil {
+		return nil, nil
 	}
-	present := *f.state
-	if f.details.committedState != nil {
-		present = *f.details.committedState
+	// newRoute builds a descriptor from relation unless its input is Table itself.
+	target.state, target.Table, target.relation = departure.State, new(*target.Table), new(*target.relation)
+	target.relation.Name = departure.Name
+	present := cmp.Or(f.details.committedState, f.state)
+	if len(listAlteredTypes(target.Table, present.Relations.Get(oid).Table)) == 0 {
+		return target, nil
 	}
-	if alteredOIDs := listAlteredTypes(resolveRules(state, f.publications, oid).Table, present.Relations.Get(oid).Table); len(alteredOIDs) > 0 {
-		targets, _ := ResolveSlice(&present, f.publications) // a missing publication has no tables
-		for _, target := range slices.DeleteFunc(targets, func(target Table) bool { return f.isAwaitingCopy(&target) }) {
-			for _, used := range target.Table.ListTypes() {
-				delete(alteredOIDs, used.OID)
-			}
+	endLSN := pg.LSN(math.MaxUint64)
+	if f.takePrepareLSN != nil {
+		endLSN = f.getHeader().LSN
+	}
+	target.Table.Columns = slices.Clone(target.Table.Columns)
+	err := f.deliveryHistory.VisitTableVersions(oid, departure.LSN, endLSN, func(state *schema.State) { f.followSharedTypes(target.Table, state) })
+	if !f.followSharedTypes(target.Table, present) {
+		target.columnListErr = failure.New(failure.CodeCopyRequired, "it has left the publication, and its types have since changed only in part on the subscriber, "+
+			"so the rows of a prepared transaction do not fit it; a resync continues without them")
+	}
+	return target, err
+}
+
+// followSharedTypes gives each column of a departed table its type in state, if the slice of state uses all altered parts of that.
+// The result is false if it uses only some parts of one.
+func (f *Filter) followSharedTypes(table *schema.Table, state *schema.State) (isKnown bool) {
+	later := state.Relations.Get(table.OID).Table
+	if later == nil {
+		return true
+	}
+	isUsed := map[pg.OID]bool{}
+	targets, _ := ResolveSlice(state, f.publications) // a missing publication has no tables
+	for _, target := range targets {
+		for _, used := range target.Table.ListTypes() {
+			isUsed[used.OID] = true
 		}
-		if len(alteredOIDs) > 0 {
-			return nil
+	}
+	isKnown = true
+	for index, column := range table.Columns {
+		unusedOIDs := listAlteredTypes(&schema.Table{Columns: []schema.Column{column}}, later)
+		alteredCount := len(unusedOIDs)
+		maps.DeleteFunc(unusedOIDs, func(oid pg.OID, _ bool) bool { return isUsed[oid] })
+		if alteredCount > 0 && len(unusedOIDs) == 0 {
+			table.Columns[index].Type = later.Columns[later.FindColumnByNumber(column.Number)].Type
+		} else if len(unusedOIDs) < alteredCount {
+			isKnown = false
 		}
-		present.Publications, state = state.Publications, &present
 	}
-	target := newLazySlice(state, f.publications).findTarget(oid)
-	if target != nil {
-		// newRoute builds a descriptor from relation unless its input is Table itself.
-		target.state, target.Table, target.relation = state, new(*target.Table), new(*target.relation)
-		target.relation.Name = departure.Name
-	}
-	return target
+	return isKnown
 }
 
 // listAlteredTypes returns the types of a table that have renamed labels or other fields in its later version.

@@ -12,6 +12,8 @@ type DeliveryHistory interface {
 	ReadDeliveredState(prepareLSN pg.LSN, target pg.OID) (*schema.State, error)
 	// ReadDeparture returns the zero value unless a target has left the slice since an entry.
 	ReadDeparture(prepareLSN pg.LSN, target pg.OID) (Departure, error)
+	// VisitTableVersions visits the states between two LSNs in which a table gets a new descriptor, but none after the filter's position.
+	VisitTableVersions(table pg.OID, startLSN, endLSN pg.LSN, visit func(*schema.State)) error
 }
 
 // resendState is what a filter needs to deliver a prepared transaction by the rules of its PREPARE.
@@ -20,15 +22,12 @@ type resendState struct {
 	takePrepareLSN  func(commitLSN pg.LSN) pg.LSN // see SetHeldDeliveryHistory
 	resentLSN       pg.LSN                        // of the open entry's PREPARE, or 0 if the present rules apply
 	heldDepartures  map[pg.OID]Departure
-	heldNames       map[schema.TableName][]pg.OID // the relations that the entries of a held stream have described under each name
-	departedTargets map[pg.OID]*Table             // the results of buildDepartedTarget
+	departedTargets map[pg.OID]*Table // the results of buildDepartedTarget
 }
 
 // SetDeliveryHistory takes nil unless the input is Prepare entries that precede the filter's state.
 func (f *Filter) SetDeliveryHistory(history DeliveryHistory) {
-	f.resendState = resendState{
-		deliveryHistory: history, heldDepartures: map[pg.OID]Departure{}, heldNames: map[schema.TableName][]pg.OID{}, departedTargets: map[pg.OID]*Table{},
-	}
+	f.resendState = resendState{deliveryHistory: history, heldDepartures: map[pg.OID]Departure{}, departedTargets: map[pg.OID]*Table{}}
 }
 
 // SetHeldDeliveryHistory is for the entries after position that a held stream skips. takePrepareLSN is called once for each Commit

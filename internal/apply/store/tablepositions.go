@@ -2,22 +2,31 @@ package store
 
 import (
 	"context"
+	"errors"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
+)
+
+const (
+	// retiredTablesSQL selects the table that the subscription $1 has retired last for each of the publisher's.
+	retiredTablesSQL = `SELECT DISTINCT ON (latest.publisher_oid) latest.publisher_oid, r.table_oid
+		FROM pgfanout.replicated_tables r, pgfanout.get_ownership($1, r.table_oid) latest
+		WHERE r.subscription_id = $1 AND latest.state = 'retired' ORDER BY latest.publisher_oid, latest.id DESC`
+
+	recordDepartureSQL = `INSERT INTO pgfanout.table_positions VALUES ($1::int8, $2::int8::oid, 0, $3::int8)
+		ON CONFLICT (subscription_id, publisher_oid) DO UPDATE SET departure_lsn = $3`
 )
 
 // ListTablePositions returns the records that concern a Prepare entry at or above minLSN. It omits the departure of a table
 // that the subscriber has dropped, or that another subscription writes.
 func (s *Store) ListTablePositions(ctx context.Context, minLSN pg.LSN) ([]protocol.TablePosition, error) {
 	rows, _ := s.Conn.Query(ctx, `WITH positions AS (SELECT * FROM pgfanout.table_positions WHERE subscription_id = $1 AND greatest(copy_lsn, departure_lsn) > $2),
-		retired AS MATERIALIZED (SELECT DISTINCT ON (latest.publisher_oid) latest.publisher_oid, r.table_oid
-			FROM pgfanout.replicated_tables r, pgfanout.get_ownership($1, r.table_oid) latest
-			WHERE r.subscription_id = $1 AND latest.state = 'retired' AND EXISTS (SELECT FROM positions WHERE departure_lsn > $2)
-			ORDER BY latest.publisher_oid, latest.id DESC)
+		retired AS MATERIALIZED (SELECT * FROM (`+retiredTablesSQL+`) tables WHERE EXISTS (SELECT FROM positions WHERE departure_lsn > $2))
 		SELECT publisher_oid, copy_lsn, CASE WHEN relname IS NULL THEN 0 WHEN pgfanout.find_other_writer($1, table_oid) IS NULL THEN departure_lsn ELSE 0 END,
 			(SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text
 		FROM positions LEFT JOIN retired USING (publisher_oid) LEFT JOIN pg_class ON oid = table_oid`, s.ID, int64(minLSN)) // CollectRows returns the error
@@ -31,9 +40,23 @@ func (s *Store) ListTablePositions(ctx context.Context, minLSN pg.LSN) ([]protoc
 
 // RecordDeparture stores protocol.TablePosition.DepartureLSN.
 func (s *Store) RecordDeparture(ctx context.Context, publisherOID pg.OID, lsn pg.LSN) error {
-	_, err := s.Conn.Exec(ctx, `INSERT INTO pgfanout.table_positions VALUES ($1, $2, 0, $3)
-		ON CONFLICT (subscription_id, publisher_oid) DO UPDATE SET departure_lsn = $3`, s.ID, publisherOID, int64(lsn))
+	_, err := s.Conn.Exec(ctx, recordDepartureSQL, int64(s.ID), int64(publisherOID), int64(lsn))
 	return err
+}
+
+// QueueDeparture queues the statement of RecordDeparture.
+func (id ID) QueueDeparture(conn *pipeline.Conn, publisherOID pg.OID, lsn pg.LSN) {
+	conn.Queue(recordDepartureSQL, int64(id), int64(publisherOID), int64(lsn))
+}
+
+// FindRetiredName returns protocol.TablePosition.RetiredName, or the zero value.
+func (s *Store) FindRetiredName(ctx context.Context, publisherOID pg.OID) (name schema.TableName, err error) {
+	err = s.Conn.QueryRow(ctx, `SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text
+		FROM (`+retiredTablesSQL+`) tables JOIN pg_class ON oid = table_oid WHERE publisher_oid = $2`, s.ID, publisherOID).Scan(&name.Namespace, &name.Name)
+	if errors.Is(err, pgx.ErrNoRows) {
+		err = nil
+	}
+	return name, err
 }
 
 // QueueTableCopy queues the statement that stores protocol.TablePosition.CopyLSN.

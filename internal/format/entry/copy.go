@@ -84,11 +84,19 @@ type UnresolvedPrepare struct {
 	Messages []byte
 }
 
+// Departure is a table that the entry at LSN has removed from the slice. Transactions that were prepared before keep their rows of it.
+type Departure struct {
+	Table pg.OID
+	LSN   pg.LSN
+}
+
 // CopyStart is the first message of a Copy entry. The entry completes every pending copy.
 type CopyStart struct {
 	Prepares []UnresolvedPrepare // in LSN order
 	// AlteredTables has the results of ListAlteredTables for the entries that a held stream has skipped.
 	AlteredTables []schema.TableName
+	// Departures has those of the same entries that precede the verdict of an earlier Prepare entry.
+	Departures []Departure
 }
 
 // AppendCopyStart appends a CopyStart message.
@@ -96,7 +104,10 @@ func AppendCopyStart(dst []byte, start CopyStart) []byte {
 	message := codec.AppendList(StartMessage(dst, MessageCopyStart), start.Prepares, func(dst []byte, prepare UnresolvedPrepare) []byte {
 		return codec.AppendBytes(codec.AppendInteger(codec.AppendInteger(dst, prepare.LSN), prepare.Effect), prepare.Messages)
 	})
-	return FinishMessage(codec.AppendList(message, start.AlteredTables, schema.AppendTableName), len(dst))
+	message = codec.AppendList(codec.AppendList(message, start.AlteredTables, schema.AppendTableName), start.Departures, func(dst []byte, departure Departure) []byte {
+		return codec.AppendInteger(codec.AppendInteger(dst, departure.Table), departure.LSN)
+	})
+	return FinishMessage(message, len(dst))
 }
 
 // ParseCopyStart decodes a CopyStart message. The result aliases the message.
@@ -104,6 +115,8 @@ func ParseCopyStart(message Message) (CopyStart, error) {
 	return parseBody(message, func(r *codec.Reader) CopyStart {
 		return CopyStart{Prepares: codec.ReadList(r, func(r *codec.Reader) UnresolvedPrepare {
 			return UnresolvedPrepare{LSN: codec.ReadInteger[pg.LSN](r), Effect: codec.ReadInteger[PrepareEffect](r), Messages: r.ReadBytes()}
-		}), AlteredTables: codec.ReadList(r, schema.ReadTableName)}
+		}), AlteredTables: codec.ReadList(r, schema.ReadTableName), Departures: codec.ReadList(r, func(r *codec.Reader) Departure {
+			return Departure{Table: codec.ReadInteger[pg.OID](r), LSN: codec.ReadInteger[pg.LSN](r)}
+		})}
 	})
 }

@@ -109,6 +109,11 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 		}
 	}
 	start := entry.CopyStart{Prepares: prepares, AlteredTables: selected.altered.listNames()}
+	for oid, departure := range selected.departures {
+		if departure.HasLaterRows || len(prepares) > 0 && prepares[0].LSN < departure.LSN {
+			start.Departures = append(start.Departures, entry.Departure{Table: oid, LSN: departure.LSN})
+		}
+	}
 	output := &outputBuffer{next: w.Send, messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), start)}
 	if w.IsHeld() && selected.excluded != nil {
 		if err = w.sendSkippedEntries(ctx, selected, end.LSN, output.write); err != nil {
@@ -268,6 +273,9 @@ func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *select
 	for _, target := range selected.targets {
 		isCopied[target.Table.ID] = true
 		history.positions[target.Table.OID] = protocol.TablePosition{OID: target.Table.OID, CopyLSN: endLSN}
+	}
+	for oid, departure := range selected.departures {
+		history.positions[oid] = protocol.TablePosition{OID: oid, DepartureLSN: departure.LSN, RetiredName: protocol.NewTableName(departure.Name)}
 	}
 	byLSN := map[pg.LSN]*entry.UnresolvedPrepare{}
 	for index := range prepares {

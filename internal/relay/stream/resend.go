@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
@@ -57,6 +58,12 @@ func (h *deliveryHistory) ReadDeparture(prepareLSN pg.LSN, target pg.OID) (publi
 	}
 	state, err := h.readState(position.DepartureLSN)
 	return publication.Departure{State: state, LSN: position.DepartureLSN, Name: position.RetiredName.ToSchema()}, err
+}
+
+func (h *deliveryHistory) VisitTableVersions(table pg.OID, startLSN, endLSN pg.LSN, visit func(*schema.State)) error {
+	return h.options.visitSelectedStates(h.ctx, startLSN, min(endLSN, h.endLSN), visit, func(_ *schema.State, change *schema.Change) bool {
+		return slices.ContainsFunc(change.Relations, func(relation schema.Relation) bool { return relation.Table.OID == table })
+	})
 }
 
 // readRetainedState returns nil if the log no longer has lsn.

@@ -45,8 +45,9 @@ type selection struct {
 	excluded  nameSet
 	transient *transientTables
 	altered   nameSet // see entry.CopyStart
-	// incompleteTable is the result of publication.Filter.GetIncompleteTable for the entries that a held stream skips.
+	// incompleteTable and departures are the results of the filter for the entries that a held stream skips.
 	incompleteTable schema.TableName
+	departures      map[pg.OID]publication.Departure
 }
 
 // copyPlanner finds in the change log which tables a copy includes, and what their staged rows lack. It sends nothing.
@@ -102,7 +103,7 @@ func (p *copyPlanner) findExcluded(ctx context.Context, endLSN pg.LSN, selected 
 		for _, name := range filter.ListAwaitingCopy() {
 			excluded[name] = true
 		}
-		selected.incompleteTable = filter.GetIncompleteTable()
+		selected.incompleteTable, selected.departures = filter.GetIncompleteTable(), filter.GetHeldDepartures()
 	}
 	return nil
 }

@@ -27,6 +27,12 @@ func (o *Options) newStateVisitor(ctx context.Context) publication.StateVisitor 
 
 // visitStates visits the state at startLSN, and each up to endLSN for which publication.MayAffectOtherTables holds.
 func (o *Options) visitStates(ctx context.Context, startLSN, endLSN pg.LSN, visit func(*schema.State)) error {
+	return o.visitSelectedStates(ctx, startLSN, endLSN, visit, func(previous *schema.State, change *schema.Change) bool {
+		return publication.MayAffectOtherTables(previous, change, o.Publications)
+	})
+}
+
+func (o *Options) visitSelectedStates(ctx context.Context, startLSN, endLSN pg.LSN, visit func(*schema.State), isSelected func(*schema.State, *schema.Change) bool) error {
 	source, err := openCursor(ctx, logSource{Log: o.Log, keepsRowBlocks: true}, startLSN)
 	if err != nil {
 		return err
@@ -43,7 +49,7 @@ func (o *Options) visitStates(ctx context.Context, startLSN, endLSN pg.LSN, visi
 			return err
 		}
 		previous := state
-		if state = state.Apply(change); publication.MayAffectOtherTables(previous, change, o.Publications) {
+		if state = state.Apply(change); isSelected(previous, change) {
 			visit(state)
 		}
 		return nil
