@@ -18,10 +18,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/base/charset"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/provision"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 )
 
@@ -93,24 +96,35 @@ func Compare(ctx context.Context, publisher *published.Publisher, subscriber *pg
 	for _, parent := range parents {
 		c.parentOIDs = append(c.parentOIDs, parent.GetTableOID())
 	}
-	if err := c.readCatalogs(ctx, publisher.Conn, subscriber, targets); err != nil {
+	// The subscriber's own objects may have names that the publisher's encoding cannot represent.
+	publisherEncoding, subscriberEncoding := publisher.State.Database.Encoding, subscriber.PgConn().ParameterStatus("server_encoding")
+	catalogEncoding := publisherEncoding
+	if publisherEncoding != subscriberEncoding && charset.IsConvertedThroughUTF8(publisherEncoding) &&
+		(subscriberEncoding == "UTF8" || charset.IsConvertedThroughUTF8(subscriberEncoding)) {
+		catalogEncoding = "UTF8"
+	}
+	setEncoding := func(encoding string) error {
+		return cmp.Or(sqlconn.SetEncoding(ctx, publisher.Conn, encoding), sqlconn.SetEncoding(ctx, subscriber, encoding))
+	}
+	if err := cmp.Or(setEncoding(catalogEncoding), c.readCatalogs(ctx, publisher.Conn, subscriber, targets), setEncoding(publisherEncoding)); err != nil {
 		return nil, err
 	}
 	c.compareTables()
+	if catalogEncoding == publisherEncoding {
+		for position := range c.differences {
+			difference := &c.differences[position]
+			difference.Description = publisher.DecodeText(difference.Description)
+			difference.SQL = publisher.DecodeText(difference.SQL)
+		}
+	}
 	if c.needsTypes {
-		plan, err := provision.BuildPlan(ctx, publisher, subscriber, subscription.Publications, targets)
+		plan, err := provision.BuildPlan(ctx, publisher, subscriber, subscription.Publications, c.addGeneratedColumns(publisher.State, targets))
 		if err != nil {
 			return nil, err
 		}
-		c.createTypes(plan)
+		c.createTypes(plan, publisher.DecodeText)
 	}
-	result := &Result{Differences: c.differences, SequenceValues: c.listSequenceValues()}
-	for position := range result.Differences {
-		difference := &result.Differences[position]
-		difference.Description = publisher.DecodeText(difference.Description)
-		difference.SQL = publisher.DecodeText(difference.SQL)
-	}
-	return result, nil
+	return &Result{Differences: c.differences, SequenceValues: c.listSequenceValues()}, nil
 }
 
 func (c *comparison) readCatalogs(ctx context.Context, publisher, subscriber *pgx.Conn, targets []publication.Table) (err error) {
@@ -135,6 +149,25 @@ func (c *comparison) readCatalogs(ctx context.Context, publisher, subscriber *pg
 	}
 	c.removeUnpublishedColumns(byOID)
 	return nil
+}
+
+// addGeneratedColumns returns targets with the compared generated columns, whose types the applier does not create.
+func (c *comparison) addGeneratedColumns(state *schema.State, targets []publication.Table) []publication.Table {
+	byOID := map[pg.OID]*table{}
+	for _, compared := range c.tables {
+		byOID[compared.OID] = compared
+	}
+	targets = slices.Clone(targets)
+	for index, target := range targets {
+		if compared := byOID[target.Table.OID]; compared != nil && len(compared.columns) > len(target.Table.Columns) {
+			extended := *state.Relations.Get(target.Table.OID).Table
+			extended.Columns = slices.DeleteFunc(slices.Clone(extended.Columns), func(candidate schema.Column) bool {
+				return target.Table.FindColumnByNumber(candidate.Number) < 0 && !compared.hasColumns([]int16{candidate.Number})
+			})
+			targets[index].Table = extended.Seal()
+		}
+	}
+	return targets
 }
 
 // selectTables sets tables to the targets, and to those of their partitioned ancestors that the subscriber has or

@@ -13,11 +13,11 @@ import (
 var typeStatementPattern = regexp.MustCompile(`^(CREATE|ALTER) (SCHEMA|EXTENSION|TYPE|DOMAIN) `)
 
 // createTypes inserts its difference before the others.
-func (c *comparison) createTypes(plan *provision.Plan) {
+func (c *comparison) createTypes(plan *provision.Plan, decodeText func(string) string) {
 	var statements []string
 	for _, statement := range slices.Concat(plan.Statements, plan.OtherTypes) {
 		if typeStatementPattern.MatchString(statement.SQL) {
-			statements = append(statements, statement.SQL)
+			statements = append(statements, decodeText(statement.SQL))
 		}
 	}
 	if len(statements) > 0 {
