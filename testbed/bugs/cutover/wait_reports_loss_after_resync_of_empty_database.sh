@@ -11,6 +11,8 @@ start_servers
 query_publisher "CREATE TABLE parcel (id int PRIMARY KEY); INSERT INTO parcel VALUES (1); CREATE PUBLICATION p FOR TABLE parcel"
 start_replication
 for attempt in 1 2 3; do
+  # Until the relay has stored the first confirmation, it admits an empty database to another copy.
+  wait_until 20 has_result "$PUBLISHER_PORT" "SELECT state FROM pgfanout.slots" active || fail_setup "the slot is not active"
   stop_applier
   query_subscriber "DROP SCHEMA pgfanout CASCADE; DROP TABLE parcel" 2>/dev/null || fail_setup "empty the database"
   start_applier
