@@ -52,7 +52,7 @@ func repairRows(ctx context.Context, output console, options verify.Options) err
 		if !result.IsSkipped {
 			repairedCount += result.DifferenceCount - int64(len(result.UnrepairedReasons))
 			reasons = append(reasons, result.UnrepairedReasons...)
-		} else {
+		} else if !result.IsCreatedLater {
 			skippedTables = append(skippedTables, result.Table)
 		}
 		if result.UndecidedCount > 0 {

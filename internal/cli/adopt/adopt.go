@@ -132,8 +132,10 @@ func (a *adopter) resolveTargets(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err = a.checkTargets(ctx, a.targets); err != nil && a.BuiltInName == "" && a.resolveBackupTargets(ctx) == nil {
-		return nil
+	if err = a.checkTargets(ctx, a.targets); err != nil && a.BuiltInName == "" {
+		if backupErr := a.resolveBackupTargets(ctx); backupErr == nil || errors.Is(backupErr, errPublishedAndRenamed) {
+			return backupErr
+		}
 	}
 	return err
 }

@@ -34,6 +34,8 @@ func (a *adopter) adoptBackup(ctx context.Context) error {
 	return a.dropRestoredRelayTables(ctx)
 }
 
+var errPublishedAndRenamed = errors.New("was published and renamed")
+
 // resolveBackupTargets replaces the present targets by those at the LSN of the options, from which the applier follows the
 // publisher's later DDL. It retains the tables that were published since, if the backup has them.
 func (a *adopter) resolveBackupTargets(ctx context.Context) error {
@@ -57,7 +59,8 @@ func (a *adopter) resolveBackupTargets(ctx context.Context) error {
 		}
 		// The applier would create it beside the backup's table.
 		if earlier, exists := states.Start.Relations.Find(present.Table.OID); exists && earlier.Table.Name != present.Table.Name {
-			return fmt.Errorf("table %s was published and renamed after %s", present.Table.Name, a.LSN)
+			return fmt.Errorf("table %s %w after %s; give the subscriber's tables the publisher's present names, and run `pgfanout resync %s`",
+				present.Table.Name, errPublishedAndRenamed, a.LSN, a.Subscription.Name)
 		}
 		if oid, _, err := published.FindSubscriberTable(ctx, a.Store.Conn, present.Table.Name); oid == present.Table.OID {
 			targets = append(targets, present)

@@ -85,7 +85,7 @@ func (a *adopter) compareRows(ctx context.Context, adoption protocol.Adoption) e
 	}
 	results, err := a.compareAtPosition(ctx, adoption)
 	for index := 0; err == nil && index < len(results); index++ {
-		if result := results[index]; result.IsSkipped {
+		if result := results[index]; result.IsSkipped && !result.IsCreatedLater {
 			err = fmt.Errorf("table %s cannot be compared, because %s", result.Table, result.Note)
 		} else if result.DifferenceCount > 0 {
 			err = fmt.Errorf("%d rows of table %s differ there", result.DifferenceCount, result.Table)

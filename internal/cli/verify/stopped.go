@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -16,6 +17,7 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publisher"
 )
@@ -170,6 +172,9 @@ func runAtPosition(ctx context.Context, options Options, subscriber *pgx.Conn, s
 // addTables returns a result for each target. A table or column that the subscriber lacks may be the very
 // cause of its stop, so that skips only the one table.
 func (b *backlog) addTables(ctx context.Context) (results []*Result) {
+	readStates := sync.OnceValues(func() (relayset.States, error) {
+		return b.Relays.ReadSubscription(ctx, b.Subscription, relayset.LogRange{StartLSN: b.positionLSN, EndLSN: b.positionLSN}, nil)
+	})
 	for index := range b.targets {
 		target := &b.targets[index]
 		result := b.newResult(target)
@@ -178,6 +183,10 @@ func (b *backlog) addTables(ctx context.Context) (results []*Result) {
 		b.tables[target.Table.Name] = table
 		if created, err := b.newComparison(ctx, target, result); err != nil {
 			b.skipTable(target.Table.Name, b.publisher.DecodeText(err.Error()))
+			if errors.Is(err, published.ErrNoTable) {
+				states, err := readStates()
+				result.IsCreatedLater = err == nil && states.Start.Relations.Get(target.Table.OID).Table == nil
+			}
 		} else {
 			table.comparison = created
 		}

@@ -90,6 +90,8 @@ type Result struct {
 	Note      string `json:"note"`   // why the table was skipped, or rows are undecided
 	// UnrepairedReasons has the cause and the remedy for each differing key that Repair has left.
 	UnrepairedReasons []string `json:"-"`
+	// IsCreatedLater tells that a skipped table cannot differ, because neither server has it at the subscriber's position.
+	IsCreatedLater bool `json:"-"`
 }
 
 // Options describes the comparison of one subscription.
