@@ -187,7 +187,7 @@ func (g *Generator) AddKeys(change *schema.TableChange) {
 			g.addKeyConstraint(table, key, name, names)
 			name = g.reserveIndexName(change, key)
 		}
-		if !isUnique || key.Has(schema.IndexTemporal) {
+		if !isUnique || key.Has(schema.IndexTemporal) && !table.hasIndex(names, false) {
 			g.addStatement("CREATE INDEX %s ON %s (%s)", pg.QuoteIdentifier(name), table.Name.Quote(), JoinIdentifiers(names))
 		}
 	}
