@@ -34,7 +34,7 @@ type ddlRunner struct {
 	recordPendingCopy func(entry.CopyRequired) error
 	getSettings       func() order.Settings
 	listSliceTables   func() ([]protocol.TableOrigins, error)
-	listTargets       func(context.Context, pg.LSN) (map[schema.TableName]bool, error)
+	listTargets       func(context.Context, pg.LSN, ...[]byte) (map[schema.TableName]bool, error)
 
 	changes []*schema.TableChange
 	catalog *ddl.Catalog // of changes; nil after a statement

@@ -52,18 +52,15 @@ func (e *ddlRunner) requireWholeHierarchy(rootSQL, retiredColumn string) error {
 // listAffectedTables returns names, without the tables that receive none of the renamed columns if change only renames columns.
 // The publisher sends no change for those.
 func (e *ddlRunner) listAffectedTables(change *schema.TableChange, names []schema.TableName) ([]schema.TableName, error) {
-	columnNames := ddl.ListNamesOfPureRename(change)
+	var columnNames [][]byte
+	for _, name := range ddl.ListNamesOfPureRename(change) {
+		columnNames = append(columnNames, []byte(name))
+	}
 	if columnNames == nil {
 		return names, nil
 	}
-	tables, err := e.readTables(names...)
-	return slices.DeleteFunc(names, func(name schema.TableName) bool {
-		table := tables[name]
-		return table != nil && !e.schema.messageTables[name] && len(table.Records) > 0 && !slices.ContainsFunc(columnNames, func(columnName string) bool {
-			column := table.FindColumn(columnName)
-			return column != nil && table.HasColumnRecord(column)
-		})
-	}), err
+	isReceiver, err := e.listTargets(e.sessionContext, e.header.EndLSN, columnNames...)
+	return slices.DeleteFunc(names, func(name schema.TableName) bool { return !e.schema.messageTables[name] && !isReceiver[name] }), err
 }
 
 // containsTable reports whether a slice has the table of a quoted name in UTF-8.

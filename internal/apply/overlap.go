@@ -46,13 +46,14 @@ func (w *entryWriter) isPartitionAttached(overlap store.Overlap) bool {
 }
 
 // listTargets returns the tables of the slice at minLSN, or at the position if that is later, as it is for a PREPARE that the relay sends again.
-func (w *entryWriter) listTargets(ctx context.Context, minLSN pg.LSN) (map[schema.TableName]bool, error) {
+// columnNames is as in protocol.TargetsRequest.
+func (w *entryWriter) listTargets(ctx context.Context, minLSN pg.LSN, columnNames ...[]byte) (map[schema.TableName]bool, error) {
 	state, _, err := w.tables.store.ReadState(ctx)
 	if err != nil {
 		return nil, err
 	}
 	names, err := w.relay.getClient().ListTargets(ctx, protocol.TargetsRequest{
-		SlotRequest: protocol.SlotRequest{Subscription: w.subscriptionName}, LSN: max(minLSN, state.Position.LSN),
+		SlotRequest: protocol.SlotRequest{Subscription: w.subscriptionName}, LSN: max(minLSN, state.Position.LSN), ColumnNames: columnNames,
 	})
 	if err != nil {
 		return nil, err

@@ -17,6 +17,8 @@ const PathRoots = "/" + Version + "/roots"
 type TargetsRequest struct {
 	SlotRequest
 	LSN pg.LSN `json:"lsn"`
+	// ColumnNames, unless empty, restricts PathTargets to the tables that publish one of these columns.
+	ColumnNames [][]byte `json:"column_names,omitzero"`
 }
 
 // ListTargets returns the names of the tables that request selects.

@@ -78,7 +78,7 @@ func (o operation) checkAdmission(ctx context.Context, request protocol.Position
 }
 
 func (o operation) listTargets(ctx context.Context, request protocol.TargetsRequest) ([]protocol.TableName, error) {
-	return stream.ListTargets(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN)
+	return stream.ListTargets(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN, request.ColumnNames...)
 }
 
 func (o operation) describeRoots(ctx context.Context, request protocol.TargetsRequest) (entry.Message, error) {

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"slices"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
@@ -37,11 +38,14 @@ func DescribeRoots(ctx context.Context, log *changelog.Log, publications []strin
 }
 
 // ListTargets returns the names of the tables that receive the rows of publications at lsn. publications are in UTF-8.
-func ListTargets(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) ([]protocol.TableName, error) {
+// columnNames is as in protocol.TargetsRequest.
+func ListTargets(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN, columnNames ...[]byte) ([]protocol.TableName, error) {
 	targets, err := resolveTargetsAt(ctx, log, publications, keepsPartitions, lsn)
-	names := make([]protocol.TableName, len(targets))
-	for index, target := range targets {
-		names[index] = protocol.NewTableName(target.Table.Name)
+	names := make([]protocol.TableName, 0, len(targets))
+	for _, target := range targets {
+		if len(columnNames) == 0 || slices.ContainsFunc(columnNames, func(name []byte) bool { return target.Table.FindColumn(string(name)) >= 0 }) {
+			names = append(names, protocol.NewTableName(target.Table.Name))
+		}
 	}
 	return names, err
 }
