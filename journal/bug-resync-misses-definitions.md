@@ -13,7 +13,7 @@ that the publisher's table lacks, and a conflict with such a key has repair SQL 
 
 **Faults of the first fix.** An independent test of columns, by a model, found two. The mark was a `regclass` of the index, which a restore loads before that index exists
 (`restore_fails_at_record_of_local_key`); the new table `pgfanout.local_keys` names the table instead. And fields were also added beside a retired one, which cannot be told from
-a renamed one (`copy_takes_renamed_attribute_for_retired_one`); that case stops again, and is open (`corrections/copy_stops_at_attribute_after_retired_one`).
+a renamed one (`copy_takes_renamed_attribute_for_retired_one`); that case stopped again (`corrections/copy_stops_at_attribute_after_retired_one`) until the record below.
 
 **Test.** `testbed/compat/testdata/missed_definitions.txt`.
 
@@ -30,5 +30,21 @@ stops, and its repair SQL works, as a scenario shows.
 
 **Rejected.** Following the rename. Staged rows can have the subscriber's enum, so a rename inside the copy could change them.
 
-**Open** for a type that the applier has not created (`resync_keeps_position_of_reused_label`). The first fix included those, and stopped a type with an order of its own after
+**Failed attempt** for a type that the applier has not created (`resync_keeps_position_of_reused_label`). The first fix included those, and stopped a type with an order of its own after
 a plain rename. It also ignored a rename in the same entry (`returning_table_blocks_label_rename`, by the same test). `verify --schema` reports the order.
+
+## The publisher's last definition is recorded
+
+**Cause** of both remaining cases. Without the earlier definition, a missed change cannot be told from the subscriber's own.
+
+**Fix.** `pgfanout.source_types` has the labels and fields at the last copy or schema change. An enum that agreed with its record, and now has another order, stops;
+that includes an exchange of names, and an enum inside an array. A composite type follows missed renames, and gets new fields beside those that the publisher has dropped.
+
+A `resync` stages rows with the subscriber's types, so the repair SQL changes staged values. They are read again because the type then lacks a label; that test ignored nested enums, and no longer does.
+
+**Limit.** A type has no record until its first copy or schema change after the upgrade. An enum then stops only if it lacks an earlier label, and the applier has created it or it has no other labels.
+A field that was retired before the upgrade still stops a copy that has missed `ADD ATTRIBUTE`.
+
+**Test.** Both scripts, and four scenarios in `missed_definitions.txt`. The one that expected the stop beside a retired field now deletes the record first.
+
+**Cost.** A new table of the store, a row for each version of a type, and one more read of the catalog in a copy with user-defined types.

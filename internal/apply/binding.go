@@ -61,6 +61,9 @@ func (w *entryWriter) bindTables() error {
 		if err := b.markLocalKeys(); err != nil {
 			return err
 		}
+		if err := b.checkCopiedTypes(); err != nil {
+			return err
+		}
 		if err := w.requireNoOverlap(b.listCopiedNames()...); err != nil {
 			return err
 		}

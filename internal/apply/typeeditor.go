@@ -48,6 +48,7 @@ func (e typeEditor) renameTypes() error {
 			g.RenameTypes(e.changes...)
 			e.typeStatements = g.Statements
 			e.schema.hasRenamedType = e.schema.hasRenamedType || len(g.Statements) > 0
+			g.RecordSourceTypes(e.changes...)
 		})
 	}
 	for _, change := range e.changes {

@@ -114,30 +114,28 @@ func (c *Catalog) FindMisplacedLabel(changes ...*schema.TableChange) (misplacedT
 	return misplacedType, misplaced
 }
 
-// findReusedLabel is FindMisplacedLabel for a replicated table that has missed schema changes. If its type lacks a label, but has
-// a later one in another position, the publisher has renamed that and added its name again. Only a type that the applier has created
-// is known to have had the publisher's order.
+// findReusedLabel is FindMisplacedLabel for a replicated table that has missed schema changes. If its type has had the publisher's order,
+// and now has a label in another position, the publisher has renamed that and given its name to another.
 func (c *Catalog) findReusedLabel(change *schema.TableChange, hasEarlierVersion map[pg.OID]bool) (*Type, schema.EnumLabel) {
 	if change.Before != nil || change.After.Definition == nil || !cmp.Or(c.Tables[change.After.Table.Name], &Table{}).IsReplicated {
 		return nil, schema.EnumLabel{}
 	}
 	for _, t := range listUserTypes(change.After.Table) {
-		existing := c.FindOwnedType(t)
-		if existing == nil || existing.Kind != schema.KindEnum || existing.Ownership.State != store.ObjectCreated || hasEarlierVersion[t.OID] {
+		existing, labels := c.FindOwnedType(t), listLabels(change.After, t)
+		if existing == nil || existing.Kind != schema.KindEnum || hasEarlierVersion[t.OID] || hasSameLabelOrder(existing.Labels, labels) {
 			continue
 		}
-		isShared := map[string]bool{}
-		selectShared := func(labels []string) []string {
-			return slices.DeleteFunc(slices.Clone(labels), func(label string) bool { return !isShared[label] })
-		}
-		for index, label := range t.Labels { // in order of creation
-			if slices.Contains(existing.Labels, label.Name) {
-				isShared[label.Name] = true
-			}
-			if slices.Equal(selectShared(existing.Labels), selectShared(listLabels(change.After, t))) {
+		recorded := existing.getSourceNames(t)
+		// Earlier releases recorded no order. A missing label then indicates a reuse, unless it may be there under a former name.
+		hasFormerName := existing.Ownership.State != store.ObjectCreated &&
+			slices.ContainsFunc(existing.Labels, func(label string) bool { return !slices.Contains(labels, label) })
+		isVisited, lacksLabel := map[string]bool{}, false
+		for _, label := range t.Labels { // in order of creation
+			isVisited[label.Name], lacksLabel = true, lacksLabel || !slices.Contains(existing.Labels, label.Name)
+			if hasSameLabelOrder(slices.DeleteFunc(slices.Clone(labels), func(name string) bool { return !isVisited[name] }), existing.Labels) {
 				continue
 			}
-			if len(isShared) <= index {
+			if recorded == nil && lacksLabel && !hasFormerName || recorded != nil && hasSameLabelOrder(existing.Labels, recorded) {
 				return existing, label
 			}
 			break // the subscriber has an order of its own

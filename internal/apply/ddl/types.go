@@ -112,6 +112,9 @@ func (g *Generator) renameFields(change *schema.TableChange, before, after *sche
 	}
 	for index, field := range after.Fields[:min(len(before.Fields), len(after.Fields))] {
 		position := slices.Index(existing.Fields, before.Fields[index].Name)
+		if before == after {
+			position = slices.Index(existing.Fields, existing.findFormerField(after, index))
+		}
 		if field.Type != nil && position >= 0 && !slices.Contains(existing.Fields, field.Name) && g.mayAlterType(change, after) {
 			g.alterComposite(existing, "RENAME ATTRIBUTE "+pg.QuoteIdentifier(existing.Fields[position])+" TO "+pg.QuoteIdentifier(field.Name))
 			existing.Fields[position] = field.Name
@@ -164,16 +167,16 @@ func (g *Generator) createTypes(version *schema.SliceTable, columns ...schema.Co
 	}
 }
 
-// listMissedFields returns the last fields of t if its owned counterpart has exactly the others.
+// listMissedFields returns the last fields of t if its owned counterpart has exactly the others, apart from retired ones.
 // The stream omits the changes of a type outside the slice, and those before a resync.
 func (c *Catalog) listMissedFields(t *schema.Type) []schema.Field {
 	existing := c.FindOwnedType(t)
 	if existing == nil || existing.Kind != schema.KindComposite {
 		return nil
 	}
-	fields := listFields(t)
-	count := len(existing.Fields)
-	if count >= len(fields) || !slices.EqualFunc(existing.Fields, fields[:count], func(name string, field schema.Field) bool { return name == field.Name }) {
+	fields, activeNames := listFields(t), existing.listActiveFields(t)
+	count := len(activeNames)
+	if count >= len(fields) || !slices.EqualFunc(activeNames, fields[:count], func(name string, field schema.Field) bool { return name == field.Name }) {
 		return nil
 	}
 	return fields[count:]
@@ -255,4 +258,5 @@ func (g *Generator) createType(version *schema.SliceTable, t *schema.Type) {
 			creation.CreationSQL = creation.SQL + "; " + record.SQL
 		}
 	}
+	g.recordSourceType(created, version, t, t)
 }

@@ -61,6 +61,7 @@ func (s *Store) ReplacePublisher(ctx context.Context, systemID pg.SystemID) erro
 	const isOutdated = "subscription_id = $1 AND NOT EXISTS (TABLE known) AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired'"
 	_, err := s.Conn.Exec(ctx, `WITH known AS (SELECT FROM pgfanout.publishers WHERE subscription_id = $1 AND system_id = $2),
 		objects AS (UPDATE pgfanout.owned_objects SET publisher_oid = 0 WHERE `+isOutdated+`),
+		types AS (DELETE FROM pgfanout.source_types WHERE subscription_id = $1 AND NOT EXISTS (TABLE known)),
 		columns AS (DELETE FROM pgfanout.replicated_columns WHERE `+isOutdated+`)
 		`+publisherUpsertSQL, s.ID, fmt.Sprint(systemID))
 	return err

@@ -25,6 +25,7 @@ type typeNode struct {
 	PartOIDs      []pg.OID
 	PartNames     []string
 	PartModifiers []int32
+	Labels        []string
 
 	parts []*typeNode
 	// checkValue, unless nil, refuses a value of this base type that the subscriber would silently change.
@@ -43,7 +44,7 @@ SELECT t.oid, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = t.t
   pg_catalog.ascii(CASE WHEN is_array THEN 'a' ELSE t.typtype::text END),
   (SELECT count(*) > 0 FROM pg_catalog.pg_opclass WHERE opcmethod = ` + btreeOID + ` AND opcintype = t.oid AND opcdefault AND opcnamespace = t.typnamespace
     AND opcname = (t.typname || '_ops')::name),
-  oids, names, modifiers
+  oids, names, modifiers, ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum WHERE enumtypid = t.oid)
 FROM pg_catalog.pg_type t, LATERAL (SELECT t.typinput = 'pg_catalog.array_in'::regproc) kind(is_array), LATERAL (
   SELECT array_agg(part ORDER BY number), array_agg(name ORDER BY number), array_agg(modifier ORDER BY number) FROM (
     SELECT atttypid, attname::text, atttypmod, attnum FROM pg_catalog.pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped

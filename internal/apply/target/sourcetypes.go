@@ -21,11 +21,29 @@ func (t *Table) HasSourceTypes() bool {
 	})
 }
 
-// LacksLabel reports whether an enum column cannot store one of the publisher's labels so far.
+// LacksLabel reports whether a column that contains an enum cannot store one of the publisher's labels so far.
 func (t *Table) LacksLabel() bool {
 	return slices.ContainsFunc(t.definition.columns, func(row columnRow) bool {
 		index := t.Source.FindColumn(row.Name)
-		return index >= 0 && len(row.Labels) > 0 && slices.ContainsFunc(t.Source.Columns[index].Type.GetBaseType().Labels,
-			func(label schema.EnumLabel) bool { return !slices.Contains(row.Labels, label.Name) })
+		return index >= 0 && row.columnType.lacksLabelOf(t.Source.Columns[index].Type)
 	})
+}
+
+// lacksLabelOf compares the enums at any level. source may be nil.
+func (n *typeNode) lacksLabelOf(source *schema.Type) bool {
+	if source == nil {
+		return false
+	} else if n.Kind == schema.KindDomain {
+		return n.parts[0].lacksLabelOf(source)
+	}
+	source = source.GetBaseType()
+	for index, part := range n.parts {
+		isOutdated := func(field schema.Field) bool {
+			return field.Name == n.PartNames[index] && part.lacksLabelOf(field.Type)
+		}
+		if part.lacksLabelOf(source.Element) || slices.ContainsFunc(source.Fields, isOutdated) {
+			return true
+		}
+	}
+	return len(n.Labels) > 0 && slices.ContainsFunc(source.Labels, func(label schema.EnumLabel) bool { return !slices.Contains(n.Labels, label.Name) })
 }
