@@ -49,7 +49,7 @@ func (e *ddlRunner) requireWholeHierarchy(rootSQL, retiredColumn string) error {
 	return err
 }
 
-// listAffectedTables returns names, without the tables that receive none of the renamed columns if change only renames columns.
+// listAffectedTables returns names, without the tables that neither receive nor have retired a renamed column if change only renames columns.
 // The publisher sends no change for those.
 func (e *ddlRunner) listAffectedTables(change *schema.TableChange, names []schema.TableName) ([]schema.TableName, error) {
 	var columnNames [][]byte
@@ -60,7 +60,17 @@ func (e *ddlRunner) listAffectedTables(change *schema.TableChange, names []schem
 		return names, nil
 	}
 	isReceiver, err := e.listTargets(e.sessionContext, e.header.EndLSN, columnNames...)
-	return slices.DeleteFunc(names, func(name schema.TableName) bool { return !e.schema.messageTables[name] && !isReceiver[name] }), err
+	if err != nil {
+		return nil, err
+	}
+	tables, err := e.readTables(names...)
+	return slices.DeleteFunc(names, func(name schema.TableName) bool {
+		table := tables[name]
+		return table != nil && !e.schema.messageTables[name] && !isReceiver[name] && !slices.ContainsFunc(columnNames, func(columnName []byte) bool {
+			column := table.FindColumn(string(columnName))
+			return column != nil && column.IsDropped && table.HasColumnRecord(column)
+		})
+	}), err
 }
 
 // containsTable reports whether a slice has the table of a quoted name in UTF-8.
