@@ -30,7 +30,7 @@ type tableCache struct {
 	hasOutdatedTables atomic.Bool
 	// isTarget has the tables that receive rows. It is nil after a schema change, until requireNoOverlap needs it.
 	isTarget map[schema.TableName]bool
-	// provisionalSources has the descriptors whose models activateAfterTriggers has loaded for the current entry only.
+	// provisionalSources has the descriptors whose models activateUnderLocks has loaded for the current entry only.
 	provisionalSources []*schema.Table
 
 	mutex  sync.Mutex // guards tables against the monitor, which reads the fingerprints
@@ -260,7 +260,9 @@ func (w *entryWriter) getTable(id schema.TableID) (*target.Table, error) {
 		w.isDeparted[descriptor.source.OID] && len(w.schema.changedTables) > 0: // or lack its change of a shared type
 		err = w.queryTransaction(func() error { return w.activateTable(descriptor, true) })
 	case w.hasRunTriggers():
-		err = w.activateAfterTriggers(descriptor)
+		err = w.activateUnderLocks(descriptor, "")
+	case w.schema.messageTables != nil && w.writer != nil && descriptor.source.ID == id && (descriptor.model == nil || !descriptor.isRecorded && w.header.Kind != entry.Copy):
+		err = w.activateUnderLocks(descriptor, descriptor.source.Name.Name) // DDL on a foreign key also locks its other table
 	default:
 		err = w.activateTable(descriptor, false)
 	}
@@ -277,12 +279,15 @@ func (w *entryWriter) hasRunTriggers() bool {
 	return false
 }
 
-// activateAfterTriggers uses the entry's transaction if that has an exclusive lock, for which another connection could wait.
-func (w *entryWriter) activateAfterTriggers(descriptor *cachedDescriptor) error {
+// activateUnderLocks uses the entry's transaction if that has an exclusive lock, for which another connection could wait.
+// Unless tableName is "", only the partition trees of the tables with that unqualified name count.
+func (w *entryWriter) activateUnderLocks(descriptor *cachedDescriptor, tableName string) error {
 	var hasLock bool
 	err := w.queryTransaction(func() error {
-		const query = "SELECT EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock')"
-		if err := w.store.Conn.QueryRow(w.sessionContext, query).Scan(&hasLock); !hasLock {
+		const query = `SELECT EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
+			AND ($1::text = '' OR coalesce(pg_catalog.pg_partition_root(relation)::oid, relation) = ANY (ARRAY(
+				SELECT coalesce(pg_catalog.pg_partition_root(oid)::oid, oid) FROM pg_catalog.pg_class WHERE relname = $1::text::name))))`
+		if err := w.store.Conn.QueryRow(w.sessionContext, query, tableName).Scan(&hasLock); !hasLock {
 			return err
 		}
 		w.tables.provisionalSources = append(w.tables.provisionalSources, descriptor.source)
