@@ -35,7 +35,7 @@ func (w *entryWriter) completeHierarchies() error {
 	return w.queryTransaction(func() error {
 		w.tables.discardModels(w.schema.isInChangedTree)
 		editor := tableDetacher{newDDLRunner(w)}
-		var detaches, drops, attaches []func() error
+		var detaches, drops, attaches, restorations []func() error
 		for _, oid := range w.schema.referencedPartitions {
 			detaches = append(detaches, func() error { return editor.finishDetach(oid) })
 		}
@@ -45,9 +45,10 @@ func (w *entryWriter) completeHierarchies() error {
 		for _, oid := range slices.Sorted(maps.Keys(w.schema.parents)) {
 			if above, _ := w.schema.findParent(oid); above == nil {
 				attaches = append(attaches, func() error { return partitionEditor(editor).completeTree(w.schema.parents[oid], nil) })
+				restorations = append(restorations, func() error { return partitionEditor(editor).restoreAncestors(w.schema.parents[oid]) })
 			}
 		}
-		for _, steps := range [][]func() error{detaches, drops, attaches} {
+		for _, steps := range [][]func() error{detaches, drops, attaches, restorations} {
 			if err := editor.runInAnyOrder(steps); err != nil {
 				return err
 			}
@@ -58,6 +59,9 @@ func (w *entryWriter) completeHierarchies() error {
 					return err
 				}
 			}
+		}
+		if err := w.store.DeleteRestoredAttachments(w.sessionContext); err != nil {
+			return err
 		}
 		return partitionEditor(editor).requireCopiedMembers()
 	})
@@ -95,11 +99,8 @@ func (e partitionEditor) completeTree(parent *parentTable, ancestor *ddl.Table) 
 	if err == nil && table != nil {
 		err = e.visitMissingPartitions(parent, table, func(partition schema.Partition, child *ddl.Table) error {
 			isAncestorComplete = false
-			// The owner of an unpublished parent decides which of the existing tables belong to it.
-			isOptional := !parent.change.Parent.IsPublished && (!table.HasKeyOf(partition) ||
-				child.Ownership.State != store.ObjectCreated && !slices.Contains(e.schema.detachedNames, child.Name))
-			if isOptional || !table.CanAttach(partition) {
-				return nil
+			if isRequired, err := e.isAttachmentRequired(parent, table, partition, child); !isRequired {
+				return err
 			}
 			return e.attachPartition(table, partition, child)
 		})
@@ -117,6 +118,21 @@ func (e partitionEditor) completeTree(parent *parentTable, ancestor *ddl.Table) 
 		return dependentEditor(e).addConstraints(constraints)
 	}
 	return e.runOptional(func(g *ddl.Generator) { g.AddInheritedColumns(parent.change) })
+}
+
+// isAttachmentRequired takes the subscriber's tables of parent and partition. The owner of an unpublished parent decides which of the
+// existing tables belong to it, so it gets only those that the applier has created, or has detached from it.
+func (e partitionEditor) isAttachmentRequired(parent *parentTable, table *ddl.Table, partition schema.Partition, child *ddl.Table) (bool, error) {
+	switch {
+	case parent.change.Parent.IsPublished:
+		return table.CanAttach(partition), nil
+	case !table.HasKeyOf(partition):
+		return false, nil
+	case child.Ownership.State == store.ObjectCreated || slices.Contains(e.schema.detachedNames, child.Name):
+		return true, nil
+	}
+	attachment, err := e.store.ReadFormerAttachment(e.sessionContext, child.OID)
+	return attachment.ParentOID == table.OID && len(child.Ancestors) == 0, err
 }
 
 // visitMissingPartitions calls visit for each table of the subscription that parent lists and that is not below table.
@@ -271,6 +287,11 @@ func (e partitionEditor) tryAttach(parent *ddl.Table, child schema.TableName, st
 
 // attachPartition attaches a table of the slice to its parent, or returns the statements that an operator must run.
 func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Partition, child *ddl.Table) error {
+	return e.runAttachment(parent, partition, child, parent.GetAttachSQL(partition))
+}
+
+// runAttachment is attachPartition with the statement attachSQL.
+func (e partitionEditor) runAttachment(parent *ddl.Table, partition schema.Partition, child *ddl.Table, attachSQL string) error {
 	if err := e.alignRowSecurity(parent, child); err != nil {
 		return err
 	}
@@ -281,7 +302,7 @@ func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Par
 	if len(child.Ancestors) > 0 && (child.IsPartition || parent.PartitionStrategy != 0) {
 		statements, confined = slices.Insert(statements, 0, child.GetDetachSQL()), slices.Insert(confined, 0, child.GetDetachSQL())
 	}
-	statements, confined = append(statements, parent.GetAttachSQL(partition)), append(confined, parent.GetAttachSQL(partition))
+	statements, confined = append(statements, attachSQL), append(confined, attachSQL)
 	cause := "their column types differ"
 	if e.mode == config.SchemaChangesNone {
 		cause = `schema_changes is "none"`
@@ -302,7 +323,7 @@ func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Par
 	}
 	// The operator does not see a table that the entry has created.
 	if changed := e.schema.changedTables[partition.OID]; changed != nil && changed.change.Before == nil {
-		statements = []string{parent.GetChildCreationSQL(child.Name), e.getOwnerSQL(child.Name), parent.GetAttachSQL(partition)}
+		statements = []string{parent.GetChildCreationSQL(child.Name), e.getOwnerSQL(child.Name), attachSQL}
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the subscriber's %s would lack its rows, and it cannot be attached: %s", parent.Name, cause).
 		WithTable(child.Name).WithRepairSQL(strings.Join(statements, "; "))

@@ -252,19 +252,6 @@ func (e tableClaimer) isMember(table *ddl.Table) (bool, error) {
 	return slices.ContainsFunc(table.AncestorOIDs, func(oid pg.OID) bool { return records[oid].IsReplicated }), err
 }
 
-// retireMembers retires the partitions of a table that leaves the slice, so that they give way when it returns or
-// has a successor.
-func (e tableClaimer) retireMembers(root *ddl.Table, members []schema.Partition) error {
-	for _, member := range members {
-		if table := e.catalog.Tables[member.Name]; table != nil && table.IsPartitionOf(root) {
-			if err := e.retireTable(table, member.OID); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // retireMember retires the subscriber's partition that has the name of a removed one. Under schema_changes = "all"
 // it drops it if it is empty.
 func (e tableClaimer) retireMember(root *ddl.Table, removal schema.Removal) error {

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/jackc/pgx/v5"
@@ -23,14 +24,35 @@ type tableDetacher struct{ *ddlRunner }
 // tryDetach reports false if a foreign key references rows of child. A table that is retired, or is about to be, loses the foreign keys of its
 // parent, with which its outdated rows would restrict other tables.
 func (e tableDetacher) tryDetach(child *ddl.Table) (isDetached bool, err error) {
-	executedCount := len(e.executedStatements)
-	if err = e.runSQL(child.GetDetachSQL(), codeForeignKeyViolation); err != nil || len(e.executedStatements) == executedCount {
+	if err = e.recordAttachment(e.store, child); err != nil {
 		return false, err
 	}
-	if child.Ownership.State != store.ObjectRetired && !e.schema.isHiddenPartition(child.Name) {
+	script := &ddl.Generator{Statements: []ddl.Statement{{SQL: child.GetDetachSQL()}}}
+	if child.Ownership.State == store.ObjectRetired || e.schema.isHiddenPartition(child.Name) {
+		script.DropInheritedForeignKeys(child)
+	}
+	executedCount := len(e.executedStatements)
+	err = e.runRequired(func(g *ddl.Generator) {
+		g.Statements = []ddl.Statement{{SQL: child.GetDetachSQL(), ScriptSQL: ddl.FormatScript(script.Statements), IgnoredStates: []string{codeForeignKeyViolation}}}
+	})
+	if failure.HasCode(err, failure.CodeSubscriberSchema) { // the repair SQL detaches child after the entry's transaction is rolled back
+		err = cmp.Or(e.recordAttachment(e.outerConnection.store, child), err)
+	}
+	if err != nil || len(e.executedStatements) == executedCount {
+		return false, err
+	}
+	if len(script.Statements) == 1 {
 		return true, nil
 	}
-	return true, e.runRequired(func(g *ddl.Generator) { g.DropInheritedForeignKeys(child) })
+	return true, e.runRequired(func(g *ddl.Generator) { g.Statements = script.Statements[1:] })
+}
+
+// recordAttachment omits a table that is detached because the publisher has given it a parent or a bound outside the slice.
+func (e tableDetacher) recordAttachment(records *store.Store, child *ddl.Table) error {
+	if e.schema.findUnlistedParent(child.Ownership.PublisherOID) != 0 {
+		return nil
+	}
+	return records.RecordAttachment(e.sessionContext, child.OID)
 }
 
 // readTableByOID returns nil for a table that has been dropped.

@@ -31,7 +31,9 @@ func (e partitionEditor) detachRemovedMembers(parent *parentTable, table *ddl.Ta
 	ownerships, err := tableClaimer(e).readOwnerships(descendants)
 	var oids []pg.OID
 	for name, descendant := range descendants {
-		if descendant.IsDirect && ownerships[descendant.OID].State == store.ObjectRetired && !e.schema.isListedPartition(name) {
+		ownership := ownerships[descendant.OID]
+		if descendant.IsDirect && ownership.State == store.ObjectRetired && !e.schema.isListedPartition(name) &&
+			e.schema.findUnlistedParent(ownership.PublisherOID) != parent.change.GetTableOID() {
 			oids = append(oids, descendant.OID)
 		}
 	}
@@ -54,6 +56,9 @@ func (e partitionEditor) detachRemovedMember(parent *parentTable, table *ddl.Tab
 	if guard, err := tableClaimer(e).findTableGuard(member); guard != nil || err != nil {
 		return err
 	}
+	if isDeparted, err := e.isDepartedMember(parent, member); isDeparted || err != nil {
+		return err
+	}
 	names, err := rowRemover(e).listFilledLocalColumns(parent.change, table, fmt.Sprintf("tableoid IN (SELECT relid FROM pg_catalog.pg_partition_tree(%d::oid))", oid))
 	if err != nil {
 		return err
@@ -71,6 +76,17 @@ func (e partitionEditor) detachRemovedMember(parent *parentTable, table *ddl.Tab
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the publisher has removed it from %s, and a foreign key of the subscriber references rows that must be copied to "+
 		"another partition; drop that key until the copy has ended", table.Name).WithTable(member.Name)
+}
+
+// isDepartedMember reports whether a retired member has only left the slice: it was not emptied, and has received no row since.
+func (e partitionEditor) isDepartedMember(parent *parentTable, member *ddl.Table) (bool, error) {
+	if parent.change.Parent.IsPublished {
+		return false, nil
+	}
+	if hasLaterRows, err := tableClaimer(e).hasLaterRows(member.OID); hasLaterRows || err != nil {
+		return false, err
+	}
+	return e.hasMatchingRows(member, "true")
 }
 
 // detachedMember is a table with rows that detachRemovedMember has detached.

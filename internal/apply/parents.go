@@ -96,7 +96,13 @@ func (e partitionEditor) applyParentChange(parent *parentTable) error {
 			return err
 		}
 	}
-	if err = e.detachFormerPartitions(parent, table, isHistoryUnknown); err != nil || !change.Parent.IsPublished {
+	if err = tableClaimer(e).retireDepartedMembers(change.Parent, table); err != nil {
+		return err
+	}
+	// Below an unpublished parent, a partition outside the slice stays until another one needs its range.
+	detachesUnlisted := isHistoryUnknown && (change.Parent.IsPublished || change.Parent.IsNew || e.getSettings().Generation == 0 ||
+		slices.ContainsFunc(parent.partitions, func(partition schema.Partition) bool { return partition.Values.IsDefault }))
+	if err = e.detachFormerPartitions(parent, table, detachesUnlisted); err != nil || !change.Parent.IsPublished {
 		return err
 	}
 	hasLeaf, err := ddl.HasLeaf(e.sessionContext, e.store.Conn, table.OID)
@@ -235,8 +241,8 @@ func (e partitionEditor) claimMovedMembers(parent *parentTable, table *ddl.Table
 }
 
 // detachFormerPartitions detaches the tables that have left a parent, even for a part of the transaction, or have a new bound.
-func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.Table, isHistoryUnknown bool) error {
-	if onlyAdds, err := e.addsOnlyTables(parent); err != nil || onlyAdds && !isHistoryUnknown {
+func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.Table, detachesUnlisted bool) error {
+	if onlyAdds, err := e.addsOnlyTables(parent); err != nil || onlyAdds && !detachesUnlisted {
 		return err
 	}
 	if err := e.claimMovedMembers(parent, table); err != nil {
@@ -269,7 +275,8 @@ func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.
 			return former.OID == ownership.PublisherOID || ownership.PublisherOID == 0 && former.Name == name
 		})
 		isOwned = isOwned || e.schema.isHiddenPartition(name) && e.isHandedOver(name)
-		return !isOwned || !isFormer && (!isHistoryUnknown || !descendant.IsDirect || e.schema.isListedPartition(name))
+		return !isOwned || !isFormer && (!detachesUnlisted || !descendant.IsDirect || e.schema.isListedPartition(name) ||
+			e.schema.findUnlistedParent(ownership.PublisherOID) == parent.change.GetTableOID())
 	})
 	if len(names) == 0 {
 		return err
@@ -277,6 +284,9 @@ func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.
 	slices.SortFunc(names, func(a, b schema.TableName) int { return cmp.Compare(descendants[a].OID, descendants[b].OID) })
 	children, err := e.readTables(names...)
 	for index := 0; err == nil && index < len(names); index++ {
+		if err = tableClaimer(e).recordRetiredMembers(children[names[index]]); err != nil {
+			return err
+		}
 		partition, isListed := listed[names[index]]
 		if child := children[names[index]]; isListed && !partition.HasNewBound { // it returns to the slice or to its parent, most often with the same bound
 			if partition.IsReattached || !parent.change.Parent.IsPublished {
@@ -298,8 +308,8 @@ func (e partitionEditor) leaveFormerParent(change *schema.TableChange, table *dd
 	}
 	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, table.AncestorOIDs[0])
 	actualOID := ownerships[table.AncestorOIDs[0]].PublisherOID
-	expected := e.schema.listAncestors(change.GetTableOID())
-	if actualOID == 0 || slices.ContainsFunc(expected, func(ancestor *parentTable) bool { return ancestor.change.GetTableOID() == actualOID }) ||
+	expected := e.schema.listAncestorOIDs(change.GetTableOID())
+	if actualOID == 0 || slices.Contains(expected, actualOID) ||
 		slices.ContainsFunc(change.Inheritance, func(link schema.Inheritance) bool { return link.ParentOID == actualOID }) {
 		return table, err
 	}

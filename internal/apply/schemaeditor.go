@@ -148,6 +148,9 @@ func (e schemaEditor) applyTableChange(change *schema.TableChange, allChanges []
 	if err == nil && existing != nil {
 		existing, err = partitionEditor(e).leaveFormerParent(change, existing, existing.Ownership.State == store.ObjectRetired)
 	}
+	if err == nil && existing != nil {
+		err = tableClaimer(e).requireUnwrittenMembers(change, existing)
+	}
 	if err != nil {
 		return err
 	}
@@ -162,6 +165,9 @@ func (e schemaEditor) applyTableChange(change *schema.TableChange, allChanges []
 	table, err := tableClaimer(e).findOwnTable(change)
 	if table != nil && err == nil && !isFullyPublished {
 		err = e.store.MarkPartiallyPublished(e.sessionContext, table.OID)
+	}
+	if table == nil && existing != nil && err == nil { // the copy needs an operator's request, and repeats no step
+		return tableClaimer(e).claimReturningMembers(change, existing)
 	}
 	if table == nil || err != nil {
 		return err
@@ -188,6 +194,9 @@ func (e schemaEditor) applyTableChange(change *schema.TableChange, allChanges []
 		}
 	}
 	err = partitionEditor(e).followMembers(change)
+	if err == nil {
+		err = tableClaimer(e).claimReturningMembers(change, table)
+	}
 	if err == nil && len(change.Members) > 0 {
 		e.catalog = nil
 		err = e.runOptional(func(g *ddl.Generator) {

@@ -101,13 +101,16 @@ func (e tableNamer) retireTables() error {
 				return err
 			}
 		}
+		if err := tableClaimer(e).retireMembers(table, change.Partitions, e.catalog.Tables); err != nil {
+			return err
+		}
+		if e.schema.parents[change.GetTableOID()] == nil && e.schema.isAboveUnpublishedParent(change.GetTableOID()) {
+			continue // the subscription goes on writing rows of it
+		}
 		if err := tableClaimer(e).recordOwnership(table, store.ObjectRetired, change.GetTableOID()); err != nil {
 			return err
 		}
 		retiredChanges = append(retiredChanges, change)
-		if err := tableClaimer(e).retireMembers(table, change.Partitions); err != nil {
-			return err
-		}
 		if e.mode != config.SchemaChangesAll || change.StillExists || change.Parent != nil && !change.Parent.IsPublished {
 			continue
 		}
@@ -298,7 +301,8 @@ func (e tableNamer) isMemberOfOtherTable(change *schema.TableChange, occupant *d
 			return false, err
 		}
 	}
-	return true, nil
+	hasSameAncestors, err := tableClaimer(e).hasPublisherAncestors(change, occupant)
+	return (isOtherPartition || !hasSameAncestors) && err == nil, err
 }
 
 // tableUsage is what the subscriber's owner has built on a table.

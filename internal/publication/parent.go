@@ -14,6 +14,7 @@ import (
 type parentTable struct {
 	relation           schema.Relation
 	rootOID            pg.OID
+	ancestorOIDs       []pg.OID // as in schema.Parent
 	isPublished        bool
 	hasStoredGenerated bool                       // a publication that contains it publishes stored generated columns
 	children           map[pg.OID]schema.Relation // the targets and parents that are its direct partitions
@@ -65,6 +66,11 @@ func resolveParents(state *schema.State, publications []*schema.Publication) map
 					isPublished: containsRelation(publications, ancestors[level:]), children: map[pg.OID]schema.Relation{},
 					hasStoredGenerated: containsRelation(withGenerated, ancestors[level:]), hiddenChildren: map[pg.OID]schema.Relation{},
 				}
+				if parent := parents[ancestor.Table.OID]; !parent.isPublished {
+					for _, above := range ancestors[level+1:] {
+						parent.ancestorOIDs = append(parent.ancestorOIDs, above.Table.OID)
+					}
+				}
 			}
 			if level > 0 && ancestors[level-1].IsHidden {
 				parents[ancestor.Table.OID].hiddenChildren[ancestors[level-1].Table.OID] = ancestors[level-1]
@@ -109,7 +115,7 @@ func (p *parentTable) hasLeaf(parents map[pg.OID]*parentTable) bool {
 // hasSameState reports whether earlier, which may be nil, has the same definition, partitions and bounds.
 func (p *parentTable) hasSameState(earlier *parentTable) bool {
 	return earlier != nil && earlier.relation.GetVisibleParent() == p.relation.GetVisibleParent() && maps.EqualFunc(p.children, earlier.children, hasSameBound) &&
-		maps.EqualFunc(p.hiddenChildren, earlier.hiddenChildren, hasSameBound) &&
+		maps.EqualFunc(p.hiddenChildren, earlier.hiddenChildren, hasSameBound) && slices.Equal(p.ancestorOIDs, earlier.ancestorOIDs) &&
 		!(&schema.TableChange{Before: earlier.describe(), After: p.describe()}).HasEffect()
 }
 
@@ -172,7 +178,7 @@ func describeKeys(database *schema.Database, tree []*parentTable) []schema.Paren
 	}
 	described := slices.Repeat([]schema.Parent{common}, len(tree))
 	for index, parent := range tree {
-		described[index].IsPublished = parent.isPublished
+		described[index].IsPublished, described[index].AncestorOIDs = parent.isPublished, parent.ancestorOIDs
 		if isPortable {
 			described[index].KeySQL = keys[index]
 		}
@@ -251,12 +257,33 @@ func (s *slice) listChildren(state *schema.State, oid pg.OID) map[pg.OID]schema.
 	return nil
 }
 
+// listDepartedMembers returns the former members below the table oid, except the targets and parents and what is below those.
+func (d *changeDescriber) listDepartedMembers(effect transition, oid pg.OID) (members []schema.Partition) {
+	children := effect.replaced.listChildren(effect.previousState, oid)
+	for _, childOID := range slices.Sorted(maps.Keys(children)) {
+		if d.slice.byOID[childOID] != nil || d.slice.parents[childOID] != nil {
+			continue
+		}
+		members = append(members, schema.Partition{OID: childOID, Name: children[childOID].Table.Name})
+		if children[childOID].IsPartitioned {
+			members = append(members, d.listDepartedMembers(effect, childOID)...)
+		}
+	}
+	return members
+}
+
 // describeParentChanges returns what the entry's Schema message does to parents.
 func (d *changeDescriber) describeParentChanges(effect transition) []schema.TableChange {
 	changes := describeTrees(&d.state.Database, effect.parents, effect.replaced.parents, d.slice.findTarget, func(parent *parentTable) bool {
 		return !parent.hasSameState(effect.replaced.parents[parent.relation.Table.OID]) ||
 			slices.ContainsFunc(d.details.change.Reattached, func(oid pg.OID) bool { return parent.children[oid].Table != nil })
 	})
+	isAboveParent := map[pg.OID]bool{}
+	for _, parent := range effect.parents {
+		for _, oid := range parent.ancestorOIDs {
+			isAboveParent[oid] = true
+		}
+	}
 	for index := range changes {
 		change := &changes[index]
 		oid := change.GetTableOID()
@@ -267,6 +294,8 @@ func (d *changeDescriber) describeParentChanges(effect transition) []schema.Tabl
 			change.Before = earlier.describe()
 			change.HasNewParent = earlier.relation.GetVisibleParent() != later.relation.GetVisibleParent()
 			change.DroppedColumns = listDroppedColumns(change.Before, later.relation.Table)
+		} else if !later.isPublished {
+			change.Parent.DepartedMembers = slices.DeleteFunc(d.listDepartedMembers(effect, oid), func(member schema.Partition) bool { return isAboveParent[member.OID] })
 		}
 		earlierChildren := effect.replaced.listChildren(effect.previousState, oid)
 		for position, partition := range change.Partitions {
@@ -285,7 +314,7 @@ func (d *changeDescriber) describeParentChanges(effect transition) []schema.Tabl
 			isInSlice := d.slice.byOID[childOID] != nil || d.slice.parents[childOID] != nil
 			hasUnlistedBound := later.children[childOID].Table == nil && !hasSameBound(earlierChildren[childOID], child)
 			// A subscriber does not learn when the default partition gets the range of one outside the slice.
-			if later.hiddenChildren[childOID].Table != nil || child.GetVisibleParent() == oid && !hasUnlistedBound && (isInSlice || !hasDefault) {
+			if later.hiddenChildren[childOID].Table != nil || child.GetVisibleParent() == oid && !hasUnlistedBound && (isInSlice || isAboveParent[childOID] || !hasDefault) {
 				continue
 			}
 			if !isInSlice { // its new name is outside the slice too

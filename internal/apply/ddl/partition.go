@@ -31,7 +31,12 @@ func (t *Table) GetAttachSQL(partition schema.Partition) string {
 	if t.PartitionStrategy == 0 {
 		return fmt.Sprintf("ALTER TABLE %s INHERIT %s", partition.Name.Quote(), t.Name.Quote())
 	}
-	return fmt.Sprintf("ALTER TABLE %s ATTACH PARTITION %s %s", t.Name.Quote(), partition.Name.Quote(), formatPartitionValues(partition.Values))
+	return t.FormatAttachment(partition.Name, formatPartitionValues(partition.Values))
+}
+
+// FormatAttachment returns the statement that makes the table child a partition with the bound boundSQL.
+func (t *Table) FormatAttachment(child schema.TableName, boundSQL string) string {
+	return fmt.Sprintf("ALTER TABLE %s ATTACH PARTITION %s %s", t.Name.Quote(), child.Quote(), boundSQL)
 }
 
 // GetDetachSQL returns the statement that separates the table from its parent.

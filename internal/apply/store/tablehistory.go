@@ -32,7 +32,7 @@ type TableHistory struct {
 const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
 	EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)
 		OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2)))
-			AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired')
+			AND (state = 'retired' OR (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired'))
 		OR state = 'created' AND (SELECT relkind = 'p' FROM pg_class WHERE oid = $2), state = 'retired',
 	EXISTS (SELECT FROM (TABLE pgfanout.partially_published_tables UNION ALL
 			SELECT subscription_id, table_oid FROM pgfanout.retained_rows WHERE condition = '` + unverifiedCondition + `') protected

@@ -36,6 +36,11 @@ type Parent struct {
 	RequiredEncoding, RequiredCollation string
 	// FormerPartitions has the OID and the Name of each table that the change has detached from the table, or has dropped.
 	FormerPartitions []Partition
+	// DepartedMembers has the OID and the Name of each partition that leaves the slice because an ancestor ceases to publish its rows,
+	// unless another parent is between it and the table.
+	DepartedMembers []Partition
+	// AncestorOIDs has the ancestors of an unpublished table, from the nearest. Their names and bounds are outside the slice.
+	AncestorOIDs []pg.OID
 }
 
 // Inheritance links a table to a parent that is also a table of the slice.
@@ -83,14 +88,16 @@ func appendParent(dst []byte, parent *Parent) []byte {
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, parent.IsPublished), parent.IsNew), parent.EntersEmpty)
 	dst = codec.AppendBytes(dst, parent.KeySQL)
 	dst = codec.AppendBytes(codec.AppendBytes(dst, parent.RequiredEncoding), parent.RequiredCollation)
-	return codec.AppendList(dst, parent.FormerPartitions, appendPartition)
+	dst = codec.AppendList(codec.AppendList(dst, parent.FormerPartitions, appendPartition), parent.DepartedMembers, appendPartition)
+	return codec.AppendList(dst, parent.AncestorOIDs, codec.AppendInteger)
 }
 
 func readParent(r *codec.Reader) *Parent {
 	return &Parent{
 		IsPublished: r.ReadBool(), IsNew: r.ReadBool(), EntersEmpty: r.ReadBool(),
 		KeySQL: r.ReadString(), RequiredEncoding: r.ReadString(), RequiredCollation: r.ReadString(),
-		FormerPartitions: codec.ReadList(r, readPartition),
+		FormerPartitions: codec.ReadList(r, readPartition), DepartedMembers: codec.ReadList(r, readPartition),
+		AncestorOIDs: codec.ReadList(r, codec.ReadInteger[pg.OID]),
 	}
 }
 

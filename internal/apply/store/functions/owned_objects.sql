@@ -35,6 +35,8 @@ SET search_path = pg_catalog, pg_temp SET enable_seqscan = on SET jit = off AS $
                 ELSE NOT EXISTS (SELECT FROM pgfanout.table_files WHERE subscription_id = own_id AND recorded_oid = r.table_oid) END),
         tables AS (DELETE FROM pgfanout.replicated_tables WHERE subscription_id = own_id AND table_oid = ANY (ARRAY(TABLE dangling))),
         children AS (DELETE FROM pgfanout.followed_children WHERE table_oid = ANY (ARRAY(TABLE dangling))),
+        detached AS (DELETE FROM pgfanout.detached_partitions
+            WHERE (SELECT true FROM pg_class WHERE oid = table_oid) IS NULL OR (SELECT true FROM pg_class WHERE oid = parent_oid) IS NULL),
         accepted AS (DELETE FROM pgfanout.accepted_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling))),
         shared AS (DELETE FROM pgfanout.shared_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling))),
         unrecorded AS (DELETE FROM pgfanout.unrecorded_partitions u WHERE table_oid = ANY (ARRAY(TABLE dangling))

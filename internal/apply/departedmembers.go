@@ -1,0 +1,124 @@
+package apply
+
+import (
+	"maps"
+	"slices"
+
+	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// A member needs no record while its root receives its rows. Once that ends, each one leaves the slice and returns on its own.
+
+// retireMembers retires the partitions below root that leave the slice, so that they give way when they return or
+// have a successor. It claims those that stay in the slice, and must precede the retirement of root.
+func (e tableClaimer) retireMembers(root *ddl.Table, members []schema.Partition, tables map[schema.TableName]*ddl.Table) (err error) {
+	if len(members) == 0 {
+		return nil
+	}
+	targetNames := map[pg.OID]schema.TableName{}
+	for _, change := range e.messageChanges {
+		if change.After != nil && change.Parent == nil {
+			targetNames[change.GetTableOID()] = change.After.Table.Name
+		}
+	}
+	for _, member := range members {
+		switch table := tables[member.Name]; {
+		case err != nil || table == nil || !table.IsPartitionOf(root):
+		case targetNames[member.OID] == member.Name:
+			err = e.claimMember(table, member.OID)
+		case e.schema.isAboveUnpublishedParent(member.OID) && e.schema.parents[member.OID] == nil:
+			err = e.recordClaim(table, member.OID)
+		default:
+			err = e.retireTable(table, member.OID)
+		}
+	}
+	return err
+}
+
+// retireDepartedMembers takes the subscriber's table of a parent.
+func (e tableClaimer) retireDepartedMembers(parent *schema.Parent, table *ddl.Table) error {
+	if len(parent.DepartedMembers) == 0 {
+		return nil
+	}
+	tables, err := e.readPartitions(parent.DepartedMembers)
+	if err != nil {
+		return err
+	}
+	return e.retireMembers(table, parent.DepartedMembers, tables)
+}
+
+// recordRetiredMembers precedes the detachment of a partition. Only its ancestors show so far that the rows of the retired
+// members among it and its descendants are replicated.
+func (e tableClaimer) recordRetiredMembers(partition *ddl.Table) error {
+	if isMember, err := e.isMember(partition); !isMember {
+		return err
+	}
+	descendants, err := e.readDescendants(partition.OID)
+	if err != nil {
+		return err
+	}
+	tables, err := e.readTables(append(slices.Collect(maps.Keys(descendants)), partition.Name)...)
+	var names []schema.TableName
+	for _, table := range tables {
+		if table.Ownership.State != store.ObjectRetired || table.IsReplicated || e.schema.parents[table.Ownership.PublisherOID] != nil {
+			continue
+		}
+		if guard, err := e.findTableGuard(table); err != nil {
+			return err
+		} else if guard == nil {
+			names = append(names, table.Name)
+		}
+	}
+	if len(names) == 0 {
+		return err
+	}
+	return e.store.AddTables(e.sessionContext, names...)
+}
+
+// listReturningMembers returns the subscriber's retired tables of the partitions of a root that enters the slice.
+func (e tableClaimer) listReturningMembers(change *schema.TableChange) (members []*ddl.Table, err error) {
+	if change.Before != nil || change.Rows != schema.RowsCopied || len(change.Partitions) == 0 {
+		return nil, nil
+	}
+	tables, err := e.readPartitions(change.Partitions)
+	for _, partition := range change.Partitions {
+		if table := tables[partition.Name]; table != nil && table.Ownership == (store.Ownership{State: store.ObjectRetired, PublisherOID: partition.OID}) {
+			members = append(members, table)
+		}
+	}
+	return members, err
+}
+
+// requireUnwrittenMembers refuses an entering root whose copy would replace what the subscriber has written to a leaf outside the slice.
+func (e tableClaimer) requireUnwrittenMembers(change *schema.TableChange, root *ddl.Table) error {
+	if root.PartitionStrategy == 0 || e.isHandedOver(root.Name) {
+		return nil
+	}
+	members, err := e.listReturningMembers(change)
+	for _, member := range members {
+		if member.PartitionStrategy != 0 {
+			continue
+		}
+		if hasRows, err := e.hasLaterRows(member.OID); err != nil {
+			return err
+		} else if hasRows {
+			return copier.NewRetirementGuard(e.store.ID, member.OID, root.Name).Failure
+		}
+	}
+	return err
+}
+
+// claimReturningMembers takes the results of listReturningMembers that are attached below root, and so receive its rows.
+func (e tableClaimer) claimReturningMembers(change *schema.TableChange, root *ddl.Table) error {
+	members, err := e.listReturningMembers(change)
+	for _, member := range members {
+		if err == nil && member.IsPartitionOf(root) {
+			err = e.recordClaim(member, member.Ownership.PublisherOID)
+		}
+	}
+	return err
+}
