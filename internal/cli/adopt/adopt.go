@@ -128,11 +128,18 @@ func (a *adopter) adoptSubscriber(ctx context.Context) error {
 
 // resolveTargets refuses a slice at which the applier would stop.
 func (a *adopter) resolveTargets(ctx context.Context) (err error) {
+	if a.State.Generation != 0 { // no position will be stored; see isHandoverStored
+		return nil
+	}
 	a.targets, err = a.publisher.ResolveTargets(a.Subscription)
 	if err != nil {
 		return err
 	}
-	if err = a.checkTargets(ctx, a.targets); err != nil && a.BuiltInName == "" {
+	if a.BuiltInName != "" {
+		a.LSN = a.readDisabledPosition(ctx)
+		a.removeLaterTargets(ctx)
+	}
+	if err = a.checkTargets(ctx, a.targets); err != nil && a.LSN != 0 {
 		if backupErr := a.resolveBackupTargets(ctx); backupErr == nil || errors.Is(backupErr, errPublishedAndRenamed) {
 			return backupErr
 		}

@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
@@ -36,14 +37,20 @@ func (a *adopter) adoptBackup(ctx context.Context) error {
 
 var errPublishedAndRenamed = errors.New("was published and renamed")
 
+// readSliceAtLSN returns the publisher's schema and the targets at the LSN of the options.
+func (a *adopter) readSliceAtLSN(ctx context.Context) (*schema.State, []publication.Table, error) {
+	states, err := a.Relays.ReadSubscription(ctx, a.Subscription, relayset.LogRange{StartLSN: a.LSN, EndLSN: a.LSN}, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	targets, err := (&published.Publisher{State: states.Start}).ResolveTargets(a.Subscription)
+	return states.Start, targets, err
+}
+
 // resolveBackupTargets replaces the present targets by those at the LSN of the options, from which the applier follows the
 // publisher's later DDL. It retains the tables that were published since, if the backup has them.
 func (a *adopter) resolveBackupTargets(ctx context.Context) error {
-	states, err := a.Relays.ReadSubscription(ctx, a.Subscription, relayset.LogRange{StartLSN: a.LSN, EndLSN: a.LSN}, nil)
-	if err != nil {
-		return err
-	}
-	targets, err := (&published.Publisher{State: states.Start}).ResolveTargets(a.Subscription)
+	state, targets, err := a.readSliceAtLSN(ctx)
 	if err == nil {
 		err = a.checkTargets(ctx, targets)
 	}
@@ -58,7 +65,7 @@ func (a *adopter) resolveBackupTargets(ctx context.Context) error {
 			continue
 		}
 		// The applier would create it beside the backup's table.
-		if earlier, exists := states.Start.Relations.Find(present.Table.OID); exists && earlier.Table.Name != present.Table.Name {
+		if earlier, exists := state.Relations.Find(present.Table.OID); exists && earlier.Table.Name != present.Table.Name {
 			return fmt.Errorf("table %s %w after %s; give the subscriber's tables the publisher's present names, and run `pgfanout resync %s`",
 				present.Table.Name, errPublishedAndRenamed, a.LSN, a.Subscription.Name)
 		}

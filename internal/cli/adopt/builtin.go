@@ -12,17 +12,22 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/builtin"
 )
 
-func (a *adopter) adoptBuiltIn(ctx context.Context) error {
+func (a *adopter) readSource(ctx context.Context) (*builtin.Subscription, error) {
 	name, err := datum.FromUTF8(a.publisher.State.Database.Encoding, a.BuiltInName)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	source, err := builtin.ReadSubscription(ctx, a.Store.Conn, string(name))
+	return builtin.ReadSubscription(ctx, a.Store.Conn, string(name))
+}
+
+func (a *adopter) adoptBuiltIn(ctx context.Context) error {
+	source, err := a.readSource(ctx)
 	if errors.Is(err, builtin.ErrNoSubscription) && a.State.Generation != 0 {
 		if _, err := a.isHandoverStored(ctx, a.describeSource()); err != nil {
 			return err
@@ -48,6 +53,35 @@ func (a *adopter) adoptBuiltIn(ctx context.Context) error {
 		return fmt.Errorf("the subscriber is adopted, but its disabled built-in subscription remains; do not enable it, and run the command again: %w", err)
 	}
 	return builtin.DropPlaceholders(ctx, a.Store.Conn)
+}
+
+// readDisabledPosition returns the position of a disabled built-in subscription, as after an interrupted run, or else 0.
+// adoptBuiltIn reports any error.
+func (a *adopter) readDisabledPosition(ctx context.Context) pg.LSN {
+	source, err := a.readSource(ctx)
+	if err != nil || source.IsEnabled {
+		return 0
+	}
+	position, err := a.readPosition(ctx, source)
+	if err != nil {
+		return 0
+	}
+	return position.GetLSN()
+}
+
+// removeLaterTargets leaves to the applier the tables that are known to enter the slice after the LSN of the options.
+// A disabled subscription cannot subscribe to them.
+func (a *adopter) removeLaterTargets(ctx context.Context) {
+	if a.LSN == 0 {
+		return
+	}
+	if _, targets, err := a.readSliceAtLSN(ctx); err == nil {
+		a.targets = slices.DeleteFunc(a.targets, func(present publication.Table) bool {
+			return !slices.ContainsFunc(targets, func(earlier publication.Table) bool {
+				return earlier.Table.OID == present.Table.OID || earlier.Table.Name == present.Table.Name
+			})
+		})
+	}
 }
 
 // identifySource returns a text that differs for another subscription of that name, and once this one has applied a transaction.
@@ -110,21 +144,32 @@ func (a *adopter) checkSource(ctx context.Context, source *builtin.Subscription)
 		return fmt.Errorf("built-in subscription %q is a synchronous standby without which the publisher cannot commit, and pgfanout is asynchronous; "+
 			"remove it from the publisher's synchronous_standby_names, or add another standby", source.Name)
 	}
+	var names []schema.TableName
+	for _, target := range a.targets {
+		if names = append(names, target.Table.Name); target.IsPartitioned && a.Subscription.RemovedPartitions == "" {
+			return fmt.Errorf(`table %s is published through its partition root, and built-in replication kept the rows of removed partitions; `+
+				`set removed_partitions to "keep" or "delete" in the [[subscription]] table`, target.Table.Name)
+		}
+	}
+	return a.requireSubscribed(ctx, source, names)
+}
+
+// requireSubscribed refuses a table whose changes the subscription discards.
+func (a *adopter) requireSubscribed(ctx context.Context, source *builtin.Subscription, names []schema.TableName) error {
 	tables, err := source.ListTables(ctx, a.Store.Conn)
 	if err != nil {
 		return err
 	}
-	for _, target := range a.targets {
-		isReady, isSubscribed := tables[target.Table.Name]
-		switch {
+	firstStep := ""
+	if !source.IsEnabled {
+		firstStep = "nothing is adopted yet, so enable the subscription and "
+	}
+	for _, name := range names {
+		switch isReady, isSubscribed := tables[name]; {
 		case !isSubscribed:
-			return fmt.Errorf("table %s is published but not subscribed; run ALTER SUBSCRIPTION %s REFRESH PUBLICATION",
-				target.Table.Name, pg.QuoteIdentifier(source.Name))
+			return fmt.Errorf("table %s is published but not subscribed; %srun ALTER SUBSCRIPTION %s REFRESH PUBLICATION", name, firstStep, pg.QuoteIdentifier(source.Name))
 		case !isReady:
-			return fmt.Errorf("table %s is not ready in built-in subscription %q; wait until its copy has finished", target.Table.Name, source.Name)
-		case target.IsPartitioned && a.Subscription.RemovedPartitions == "":
-			return fmt.Errorf(`table %s is published through its partition root, and built-in replication kept the rows of removed partitions; `+
-				`set removed_partitions to "keep" or "delete" in the [[subscription]] table`, target.Table.Name)
+			return fmt.Errorf("table %s is not ready in built-in subscription %q; %swait until its copy has finished", name, source.Name, firstStep)
 		}
 	}
 	return nil
@@ -217,7 +262,11 @@ func (a *adopter) stopSource(ctx context.Context, source *builtin.Subscription) 
 			localXIDs[pg.XID(publisherXID)] = localXID
 		}
 	}
-	return a.buildHandover(ctx, adoption, localXIDs)
+	planned, err := a.buildHandover(ctx, adoption, localXIDs)
+	if err != nil {
+		return nil, err
+	}
+	return planned, a.requireSubscribed(ctx, source, planned.tables) // one may have been published since the command began
 }
 
 // restoreSource opens a new connection, because a cancellation closes the one in use.
