@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -68,7 +66,7 @@ func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn
 }
 
 func readPrimary(ctx context.Context, conn *pgx.Conn) (protocol.SubscriberPrimary, error) {
-	primary := protocol.SubscriberPrimary{Address: formatHostAddress(conn.Config()), Timeline: sqlconn.GetTimeline(conn)}
+	primary := protocol.SubscriberPrimary{Address: sqlconn.FormatHostAddress(conn.Config()), Timeline: sqlconn.GetTimeline(conn)}
 	var err error
 	primary.TimelineID, err = store.ReadTimelineID(ctx, conn)
 	return primary, err
@@ -90,6 +88,7 @@ func PinPrimary(ctx context.Context, cfg *config.Config, subscription *config.Su
 	}
 	defer sqlconn.Close(conn)
 	subscription.MinTimeline = sqlconn.GetTimeline(conn)
+	subscription.PrimaryAddress = sqlconn.FormatHostAddress(conn.Config())
 	timeline := subscriberTimeline{config: cfg, subscription: subscription, identity: identity}
 	if err := timeline.checkConnection(ctx, conn); !errors.Is(err, errUnknownPrimary) {
 		return err
@@ -111,7 +110,7 @@ func RequireAllHosts(ctx context.Context, subscription *config.Subscription) err
 	for _, host := range hosts {
 		other, err := pgx.ConnectConfig(ctx, host)
 		if err != nil {
-			return fmt.Errorf("%s may have been promoted; start that host, or remove it from dsn: %w", formatHostAddress(host), err)
+			return fmt.Errorf("%s may have been promoted; start that host, or remove it from dsn: %w", sqlconn.FormatHostAddress(host), err)
 		}
 		sqlconn.Close(other)
 	}
@@ -126,10 +125,6 @@ func listHosts(subscription *config.Subscription) ([]*pgx.ConnConfig, error) {
 	return sqlconn.SplitHosts(connConfig), nil
 }
 
-func formatHostAddress(host *pgx.ConnConfig) string {
-	return net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))
-}
-
 // recordPrimary sends primary to all relays, and returns it unless an answer supersedes it. One relay must answer.
 func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol.SubscriberPrimary) (protocol.SubscriberPrimary, error) {
 	hosts, err := listHosts(t.subscription)
@@ -138,7 +133,7 @@ func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol
 	}
 	request := protocol.PrimaryRequest{SlotRequest: protocol.SlotRequest{Subscription: t.subscription.Name}, Primary: primary}
 	for _, host := range hosts {
-		request.Addresses = append(request.Addresses, formatHostAddress(host))
+		request.Addresses = append(request.Addresses, sqlconn.FormatHostAddress(host))
 	}
 	identity := cmp.Or(t.identity, credential.Identity{Role: credential.RoleSubscription, Name: t.subscription.Name})
 	responses, err := sendPrimaryRequest(ctx, t.config, identity, request)

@@ -76,6 +76,8 @@ type Subscription struct {
 	MetricsAddress string   `toml:"metrics_address"`
 	// MinTimeline excludes the hosts of DSN with a lower timeline. A command sets it once it has found the primary.
 	MinTimeline pg.TimelineID `toml:"-"`
+	// PrimaryAddress is that primary. Another host on MinTimeline has another history.
+	PrimaryAddress string `toml:"-"`
 	// IgnoredLogicalSlots is that of the Config.
 	IgnoredLogicalSlots []string `toml:"-"`
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -34,11 +36,17 @@ func ConnectSubscriber(ctx context.Context, subscription *config.Subscription, a
 		connConfig.RuntimeParams["application_name"] = applicationName
 	}
 	conn, err := connectSubscriber(ctx, connConfig)
-	if err == nil && GetTimeline(conn) < subscription.MinTimeline {
+	if err == nil && subscription.MinTimeline != 0 && (GetTimeline(conn) < subscription.MinTimeline ||
+		GetTimeline(conn) == subscription.MinTimeline && FormatHostAddress(conn.Config()) != subscription.PrimaryAddress) {
 		Close(conn)
 		return nil, fmt.Errorf("the subscriber's primary on timeline %d has become unreachable", subscription.MinTimeline)
 	}
 	return conn, err
+}
+
+// FormatHostAddress returns the address of a result of SplitHosts.
+func FormatHostAddress(host *pgx.ConnConfig) string {
+	return net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))
 }
 
 // ConnectSameSubscriber opens another connection to the host of a result of ConnectSubscriber.
