@@ -1,6 +1,6 @@
 # The applier waited for its own lock after it had dropped a foreign key
 
-**Found by** an independent test of application migrations, by a model (`applications/dropped_foreign_key_deadlocks_applier`).
+**Found by** an independent test of application migrations, by a model (`applications/dropped_foreign_key_deadlocks_applier`, `applications/paused_copy_deadlocks_at_referenced_table`).
 
 **Symptom.** A transaction that dropped or rebuilt a foreign key, and then wrote the referenced table, was `blocked` permanently by a canceled statement.
 
@@ -10,6 +10,6 @@
 
 **Rejected.** Doing so for every table, as after a trigger. A prepared transaction would keep the records of unrelated tables locked.
 
-**Test.** The script, and "transaction drops a foreign key and writes the referenced table" in `replaced_constraints.txt`.
+**Test.** The scripts, and "transaction drops a foreign key and writes the referenced table" in `replaced_constraints.txt`.
 
 **Cost.** One query for each table that an entry first writes after its DDL.

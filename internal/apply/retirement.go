@@ -27,6 +27,17 @@ func (e tableClaimer) retireTable(table *ddl.Table, publisherOID pg.OID) error {
 	return e.store.RetireTable(e.sessionContext, table.OID, publisherOID)
 }
 
+// retireDepartedTable retires the table of a change that leaves the slice. One that is still retired has not been copied since its last departure.
+func (e tableClaimer) retireDepartedTable(table *ddl.Table, change *schema.TableChange) error {
+	if table.Ownership.State == store.ObjectRetired {
+		return nil
+	}
+	if err := e.retireTable(table, change.GetTableOID()); err != nil || !change.StillExists {
+		return err
+	}
+	return e.store.AddDeparture(e.sessionContext, table.OID, store.Departure{Version: change.Before})
+}
+
 func (e tableClaimer) finishRetirements() error {
 	if !e.schema.hasRetiredTable {
 		return nil
@@ -203,6 +214,9 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 	} else if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
 		return err
 	}
+	if departure, err := e.store.ID.ReadDeparture(e.sessionContext, e.store.Conn, table.OID); departure.SavedColumns != nil || err != nil {
+		return err
+	}
 	var name schema.TableName
 	// releaseName needs the name with the table's OID.
 	for number, occupant := pg.OID(1), "TABLE"; occupant != ""; number++ {
@@ -227,6 +241,15 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 			ScriptSQL: creation + protection + "; DELETE FROM " + table.GetSQLName(),
 		}}
 	})
+	var savedColumns []string
+	for _, column := range table.Columns {
+		if table.IsColumnReplicated(&column) {
+			savedColumns = append(savedColumns, column.Name)
+		}
+	}
+	if err == nil {
+		err = e.store.AddDeparture(e.sessionContext, table.OID, store.Departure{SavedColumns: savedColumns})
+	}
 	if err == nil && ownership.PublisherOID != 0 {
 		err = e.store.AddTables(e.sessionContext, name)
 	}

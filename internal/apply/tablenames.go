@@ -107,7 +107,7 @@ func (e tableNamer) retireTables() error {
 		if e.schema.parents[change.GetTableOID()] == nil && e.schema.isAboveUnpublishedParent(change.GetTableOID()) {
 			continue // the subscription goes on writing rows of it
 		}
-		if err := tableClaimer(e).recordOwnership(table, store.ObjectRetired, change.GetTableOID()); err != nil {
+		if err := tableClaimer(e).retireDepartedTable(table, change); err != nil {
 			return err
 		}
 		retiredChanges = append(retiredChanges, change)

@@ -207,9 +207,8 @@ func (r *hierarchyRound) waitUntilAppliedOrRepaired(ctx context.Context, lsn pg.
 	return errors.Join(err, stopErr)
 }
 
-// retirementPattern matches a dropped column, or an added one whose table is then replaced. The stop after the latter is
-// the open bug schema/swap_after_added_column_blocks.
-var retirementPattern = regexp.MustCompile(`(?s)DROP (amount|c\d+)|ADD c\d+ .*DROP TABLE \S+; ALTER TABLE`)
+// retirementPattern matches a dropped column.
+var retirementPattern = regexp.MustCompile(`DROP (amount|c\d+)`)
 
 // isCausedBy reports whether message matches stopPattern, and names a case that has retired a column and has
 // a statement which matches statementPattern.

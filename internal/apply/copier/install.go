@@ -136,7 +136,12 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 		return "", err
 	}
 	table.isSuccessor = !r.policy.IsInitial && table.isSuccessorOf(history)
-	table.history, table.isRecreated = history, false
+	table.history, table.isRecreated, table.departure = history, false, store.Departure{}
+	if history.IsRetired {
+		if table.departure, err = r.policy.StoreID.ReadDeparture(ctx, conn, destination.OID); err != nil {
+			return "", err
+		}
+	}
 	guard, err := r.policy.selectGuard(ctx, conn, destination, history, table.plan.IsFullyPublished)
 	if err != nil {
 		return "", err
@@ -209,12 +214,28 @@ func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Tabl
 	case r.policy.IsRequested(table.source.Name):
 	case (history.IsRetired || table.isRecreated) && history.HasLocalColumns && !table.isSuccessor:
 		return generator.GetReturnCheckSQL()
-	case table.isSuccessor, history.IsRetired:
-		return generator.GetSuccessionCheckSQL(rows)
+	case table.isSuccessor:
+		saved := table.departure.SavedColumns
+		return strings.Trim(generator.WithoutColumns(saved).GetSuccessionCheckSQL(rows)+";"+generator.GetSavedRowDeletionSQL(rows, saved), ";")
+	case history.IsRetired:
+		return generator.WithoutColumns(table.listNewlyUnlistedColumns()).GetSuccessionCheckSQL(rows)
 	case r.tracksKeys && history.HasLocalColumns && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
 		return generator.GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
 	}
 	return ""
+}
+
+// listNewlyUnlistedColumns returns the columns that were published until the table left the slice, and that its column list now omits.
+// The guard of the retirement proves that all their values are the publisher's.
+func (t *stagedTable) listNewlyUnlistedColumns() (names []string) {
+	if version := t.departure.Version; version != nil && version.Table.OID == t.source.OID {
+		for _, column := range version.Table.Columns {
+			if slices.Contains(t.plan.UnlistedColumns, column.Number) {
+				names = append(names, column.Name)
+			}
+		}
+	}
+	return names
 }
 
 // GetInstallSQL returns the statement that makes a table equal to its staging table.

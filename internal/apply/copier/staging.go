@@ -50,6 +50,7 @@ type stagedTable struct {
 	// isSuccessor reports that the subscriber's rows are from another table of the publisher. GetClaimSQL sets it.
 	isSuccessor bool
 	history     store.TableHistory // as of GetClaimSQL
+	departure   store.Departure
 	// isRecreated reports that the table has been replaced or unlogged, so the log may lack changes of its keys.
 	isRecreated bool
 	// localPartitions has the conditions of listLocalPartitions. GetClaimSQL sets it.

@@ -18,10 +18,13 @@ import (
 type CopyGenerator struct {
 	*Table
 	constantDefaults map[string]string // by the quoted name of the column; see WithDefaults
+	checkedColumns   []string          // the unpublished columns, quoted; see WithoutColumns
 }
 
 // NewCopyGenerator returns the generator for table.
-func NewCopyGenerator(table *Table) CopyGenerator { return CopyGenerator{Table: table} }
+func NewCopyGenerator(table *Table) CopyGenerator {
+	return CopyGenerator{Table: table, checkedColumns: table.unpublishedColumns}
+}
 
 // HasTriggers reports whether a REPLICA or ALWAYS trigger of the table or of a partition is enabled.
 func (t CopyGenerator) HasTriggers() bool { return t.definition.relation.HasTriggers }

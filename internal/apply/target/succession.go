@@ -38,7 +38,7 @@ func (t CopyGenerator) GetReturnCheckSQL() string {
 }
 
 func (t CopyGenerator) formatDifferenceCheck(rows string, cause *failure.Error) string {
-	if len(t.unpublishedColumns) == 0 {
+	if len(t.checkedColumns) == 0 {
 		return ""
 	}
 	return t.ConfineBulkStatement(func(rows ...string) string {
@@ -86,9 +86,33 @@ func (t CopyGenerator) WithDefaults(columns, values []string) CopyGenerator {
 	return t
 }
 
+// WithoutColumns returns a generator whose checks ignore the named columns.
+func (t CopyGenerator) WithoutColumns(names []string) CopyGenerator {
+	return t.selectUnpublishedColumns(names, false)
+}
+
+func (t CopyGenerator) selectUnpublishedColumns(names []string, isNamed bool) CopyGenerator {
+	t.checkedColumns = slices.DeleteFunc(slices.Clone(t.checkedColumns), func(quoted string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return pg.QuoteIdentifier(name) == quoted }) != isNamed
+	})
+	return t
+}
+
+// GetSavedRowDeletionSQL returns the statement that keeps the values of savedColumns, which another table also has, from passing
+// to other rows with the same keys, or "". It deletes the stored rows that have such a value and differ from all of rows.
+func (t CopyGenerator) GetSavedRowDeletionSQL(rows string, savedColumns []string) string {
+	if t = t.selectUnpublishedColumns(savedColumns, true); len(t.checkedColumns) == 0 {
+		return ""
+	}
+	return t.ConfineBulkStatement(func(rows ...string) string {
+		return fmt.Sprintf("DELETE FROM %s t WHERE %s AND NOT EXISTS (SELECT FROM %s s WHERE %s = %s)", t.name, t.formatLocalValueCondition(), rows[0],
+			pg.FormatRowDigest(t.formatAllColumns("t.%[1]s")), pg.FormatRowDigest(t.formatAllColumns("s.%[1]s::%[5]s")))
+	}, rows)
+}
+
 // formatLocalValueCondition returns the condition that a row has an unpublished value.
 func (t CopyGenerator) formatLocalValueCondition() string {
-	values := slices.Clone(t.unpublishedColumns)
+	values := slices.Clone(t.checkedColumns)
 	for index, name := range values {
 		if constant := t.constantDefaults[name]; constant != "" {
 			values[index] = fmt.Sprintf(`CASE WHEN pg_catalog.concat(%s) COLLATE pg_catalog."C" <> pg_catalog.concat(%s) THEN %[1]s END`, name, constant)

@@ -199,7 +199,7 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 	plan := protocol.TablePlan{
 		Descriptor: entry.AppendTable(nil, target.Table), Definition: entry.AppendSchemaChange(nil, []schema.TableChange{target.DescribeCopy()}),
 		IsFullyPublished: target.IsFullyPublished, IdentityColumns: table.listIdentityColumns(), IsFinished: staged.isFinished(target, endLSN),
-		HasRowFilter: target.CopyFilters != nil,
+		HasRowFilter: target.CopyFilters != nil, UnlistedColumns: target.ListUnlistedColumns(),
 	}
 	var err error
 	if plan.ExpressionHashes, err = s.readExpressionHashes(ctx, table); protocol.HasCode(err, protocol.CodeCopyOutdated) {

@@ -1,0 +1,18 @@
+# A table that returned with a narrower column list needed `resync --table`
+
+**Found by** an independent test, by a model. Release 0.3.0 continued.
+
+**Symptom.** The copy stopped for "values in subscriber-only columns" if any row had changed.
+
+**Cause.** The check for retired values covered every unpublished column, since the subscriber may write one while its table is in the slice.
+
+**Fix.** `pgfanout.departures` has the definition with which a table left the slice, and the copy's plan lists the columns that the column list omits. A column in both has only
+the publisher's values, because the copy refuses later rows. Those stay with their keys.
+
+**Rejected.** Ignoring every replicated column. One that had left the list earlier can have the subscriber's values, and a dropped one has values that exist nowhere else.
+
+**Limit.** A key that was reused outside the slice keeps the outdated value of the omitted column. A table that left before the upgrade, or by a `resync`, has no record and stops.
+
+**Test.** `columns/narrower_column_list_stops_returning_table`, and two scenarios in `returning_tables.txt`.
+
+**Cost.** A new table of the store with a row for each departure, and an optional field of the protocol.
