@@ -78,11 +78,42 @@ func (e tableClaimer) checkReturningTables() error {
 		if err == nil {
 			err = columnEditor(e).requireNoOverwrittenColumn(change, table)
 		}
+		if err == nil {
+			err = e.dropMissedConstraints(change, table)
+		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// dropMissedConstraints compares a returning table with the definition that it had when it left the slice.
+func (e tableClaimer) dropMissedConstraints(change *schema.TableChange, table *ddl.Table) error {
+	if table.Ownership.State != store.ObjectRetired || change.After.Definition == nil {
+		return nil
+	}
+	departure, err := e.store.ID.ReadDeparture(e.sessionContext, e.store.Conn, table.OID)
+	before := departure.Version
+	if before == nil || before.Definition == nil || before.Table.OID != change.GetTableOID() {
+		return err
+	}
+	runner := e.selectChanges(change)
+	generate := func(g *ddl.Generator) {
+		g.DropMissedConstraints(&schema.TableChange{Before: before, After: change.After})
+	}
+	if generator, err := runner.generateStatements(generate); err != nil || generator.Statements == nil {
+		return err
+	}
+	if hasRows, err := e.hasLaterRows(table.OID); hasRows || err != nil { // the subscriber may be using it
+		return err
+	}
+	if err = runner.runOptional(generate); err != nil || runner.executedStatements == nil {
+		return err
+	}
+	e.discardModels(change)
+	e.catalog = nil
+	return e.readCatalog()
 }
 
 // hasMissedRetirement reports whether an entering table that is not retired has been outside the slice, as under an earlier

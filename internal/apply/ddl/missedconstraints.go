@@ -1,0 +1,32 @@
+package ddl
+
+import (
+	"slices"
+
+	"pgfanout/internal/format/schema"
+)
+
+// DropMissedConstraints drops the constraints that a returning table had in change.Before, when it left the slice, and
+// lacks in change.After. It keeps the keys, which nothing would replace, and what the table inherits.
+func (g *Generator) DropMissedConstraints(change *schema.TableChange) {
+	table := g.Catalog.Tables[change.After.Table.Name]
+	for _, index := range table.Indexes {
+		if index.IsPrimary || index.IsIdentity {
+			table.Constraints = slices.DeleteFunc(table.Constraints, func(constraint Constraint) bool { return constraint.IndexOID == index.OID })
+		}
+	}
+	table.Constraints = slices.DeleteFunc(table.Constraints, func(constraint Constraint) bool { return constraint.IsInherited })
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index Index) bool { return index.IsPrimary || index.IsIdentity || !index.IsUnique })
+	firstIndex := len(g.Statements)
+	g.followTableConstraints(change, table)
+	g.dropIndexes(change, table)
+	for _, after := range change.After.Table.Columns {
+		if column := table.FindColumn(after.Name); column != nil && column.OwnerOID == table.OID && isRelaxed(change, after.Number) {
+			g.dropNotNull(table, column)
+		}
+	}
+	// The rows may well satisfy a constraint that has to stay.
+	for index := firstIndex; index < len(g.Statements); index++ {
+		g.Statements[index].IgnoredStates = []string{classAccessRuleViolation, stateDependentObjects}
+	}
+}

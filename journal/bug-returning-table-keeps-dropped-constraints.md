@@ -1,0 +1,16 @@
+# A constraint that was dropped outside the slice blocked the table's return
+
+**Found by** a model that followed up a tester's lead.
+
+**Symptom.** The copy was rejected by a `CHECK`, a unique constraint or `NOT NULL` that the publisher no longer had.
+
+**Cause.** The stream omits the DDL of an unpublished table, and its present definition does not tell a dropped constraint from the subscriber's own.
+
+**Fix.** The applier compares it with the definition in `pgfanout.departures`, unless the subscriber has written the table since.
+
+**Limit.** Keys and inherited constraints stay. A changed type of a column that the applier has not created still stops the copy if a value does not fit;
+converting it would stop a table with a view whose values do fit.
+
+**Test.** Three scenarios in `returning_tables.txt`.
+
+**Cost.** One more read of the catalog for each returning table.
