@@ -55,6 +55,8 @@ type copyAttempt struct {
 	wasSwitchRefused  bool             // by the relay
 	pausingTable      schema.TableName // in copyPausing
 	lockConflictCount int              // see maxStagingConflictCount
+	// malformedValueCount is the number of restarts for isMalformedValue.
+	malformedValueCount int
 }
 
 // pauseStream performs copyPausing.

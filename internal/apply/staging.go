@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"pgfanout/internal/apply/copier"
@@ -15,7 +16,9 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -26,6 +29,15 @@ const DefaultMaxCopyConnections = 16
 // maxStagingConflictCount bounds the successive restarts for a lock of the subscription's own prepared transactions. Behind
 // a backlog their verdicts follow at once, so only a lock that outlasts the restarts is reported.
 const maxStagingConflictCount = 8
+
+// maxMalformedValueCount bounds the restarts for isMalformedValue before that is reported.
+const maxMalformedValueCount = 3
+
+// isMalformedValue reports whether a copied value did not match its descriptor. A new snapshot may avoid that, because
+// the publisher sends a composite value with the present fields of its type.
+func isMalformedValue(err error) bool {
+	return failure.HasCode(err, failure.CodeSubscriberSchema) && strings.Contains(err.Error(), datum.ErrMalformed.Error())
+}
 
 // stagingSettings leaves the flush of the staging tables to a later commit. copier.Result.CheckStaging detects their loss.
 const stagingSettings = "SET synchronous_commit = off; SET session_replication_role = replica; SET lock_timeout = '5s'"
@@ -113,6 +125,11 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		s.logger.Info("staging restarts because a prepared transaction locks its table")
 		return errRestart
 	}
+	if isMalformedValue(err) && attempt.malformedValueCount < maxMalformedValueCount {
+		attempt.malformedValueCount++
+		s.logger.Info("staging restarts because the fields of a type may have changed")
+		return errRestart
+	}
 	if _, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal && isRejection(err) {
 		subject := ""
 		if tableError, hasTable := errors.AsType[*copier.TableError](err); hasTable {
@@ -126,6 +143,7 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 	}
 	attempt.phase = copySwitching
 	attempt.staged = staged
+	attempt.malformedValueCount = 0
 	s.progress.hasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
 	return errRestart
 }
