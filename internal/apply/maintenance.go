@@ -34,7 +34,9 @@ func StartMaintenance(ctx context.Context, subscription *config.Subscription) (*
 		return nil, err
 	}
 	m := &Maintenance{}
-	m.Store, err = openStore(ctx, conn, subscription)
+	if err = sqlconn.RequireSynchronousStandby(ctx, conn, "subscriber"); err == nil {
+		m.Store, err = openStore(ctx, conn, subscription)
+	}
 	if err == nil {
 		err = m.Store.Fence(ctx, 0)
 	}

@@ -43,14 +43,22 @@ func withStore(ctx context.Context, subscription *config.Subscription,
 	return run(subscriberStore)
 }
 
+// findWritableStore is FindStore for a command that commits.
+func findWritableStore(ctx context.Context, conn *pgx.Conn, subscription *config.Subscription) (*store.Store, error) {
+	if err := sqlconn.RequireSynchronousStandby(ctx, conn, "subscriber"); err != nil {
+		return nil, err
+	}
+	return FindStore(ctx, conn, subscription)
+}
+
 // Skip makes the applier skip the transaction at lsn, at which the subscription must be stopped.
 func Skip(ctx context.Context, subscription *config.Subscription, lsn pg.LSN) error {
-	return withStore(ctx, subscription, FindStore, func(s *store.Store) error { return s.Skip(ctx, lsn) })
+	return withStore(ctx, subscription, findWritableStore, func(s *store.Store) error { return s.Skip(ctx, lsn) })
 }
 
 // RequestCopy makes the applier replace the rows of tables, whose names are in UTF-8.
 func RequestCopy(ctx context.Context, subscription *config.Subscription, names []schema.TableName) error {
-	return withStore(ctx, subscription, FindStore, func(s *store.Store) error {
+	return withStore(ctx, subscription, findWritableStore, func(s *store.Store) error {
 		if err := s.Fence(ctx, 0); err != nil {
 			return err
 		}

@@ -58,7 +58,7 @@ func resyncSubscription(ctx context.Context, output console, cfg *config.Config,
 		return fmt.Errorf("%w; a copy would erase them, so nothing was changed; pass --force to erase them", err)
 	}
 	if err := relays.CallAny(func(client *protocol.Client) error { return client.ResetSlot(ctx, subscription.Name) }); err != nil {
-		return fmt.Errorf("reset the slot: %w", err)
+		return fmt.Errorf("reset the slot: %w\nif the reset has taken effect nevertheless, the subscription is lost until the command succeeds", err)
 	}
 	released.isCopyNext = true
 	err = endPending(ctx, output, released)

@@ -8,7 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/protocol/credential"
 	"pgfanout/internal/publisher/slot"
@@ -68,6 +71,12 @@ func (a slotAdministrator) resetSlot(ctx context.Context, name string, sender ca
 		}
 	}
 	if err := a.waitForCurrentPrimary(ctx); err != nil {
+		return err
+	}
+	err = a.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+		return sqlconn.RequireSynchronousStandby(ctx, conn, "publisher")
+	})
+	if err != nil {
 		return err
 	}
 	// A peer that has followed a successor learns of the operator's choice from this relay.
