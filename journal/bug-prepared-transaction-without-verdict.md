@@ -7,7 +7,7 @@ Found by an independent test of crashes (`publisher_crash_in_checkpoint_leaves_p
 **Cause.** Crash recovery of PostgreSQL 17 and 18 can abort a prepared transaction without a record, and the decoder ended one only at a verdict.
 
 **Fix.** A RUNNING_XACTS record that lacks the transaction yields its rollback. Another crash can restore the transaction, so the decoder
-remembers it, and its commit then loses every slot explicitly. A first version forgot it, which the same test showed to lose that commit silently
+remembers it, and its commit then [requires a copy of its tables](bug-restored-prepare-loses-slots.md). A first version forgot it, which the same test showed to lose that commit silently
 (`verdict_of_hidden_prepare_is_dropped`). Until that record, a copy takes the transaction from the decoder's list (`TestCopyListsPrepareBelowTheOldestActiveLSN`).
 
 **Test.** `TestPreparedTransactionEndsWithoutVerdictRecord`.

@@ -22,7 +22,7 @@ type unconfirmedPrepares struct {
 // decodeRunningTransactions rolls back the prepared transactions that have ended without a verdict record. Crash recovery
 // of PostgreSQL 17 and 18 loses one whose state file an unfinished checkpoint has written. Each entry gets one byte of the
 // record as its position, and those that do not fit are left to the next record. A later start of the publisher
-// can restore the transaction, whose commit is then a Gap entry.
+// can restore the transaction; see commitRestoredPrepare.
 func (d *Decoder) decodeRunningTransactions(record *wal.Record) error {
 	snapshot, err := wal.ParseRunningTransactions(record)
 	if err != nil {
@@ -78,6 +78,20 @@ func (d *Decoder) rollBackLostPrepare(t *transaction, lsn pg.LSN) error {
 		return err
 	}
 	d.entries.releaseUnpublishedRows(t, false)
-	t.isIncomplete, t.unpublished = true, unpublishedRows{}
+	t.isIncomplete, t.isLost, t.unpublished = true, true, unpublishedRows{}
 	return nil
+}
+
+// commitRestoredPrepare outputs a Commit entry that requires a copy of the tables of a lost transaction. Its rows are not
+// sent again, because the publisher has removed any that a query read while it was lost.
+func (d *Decoder) commitRestoredPrepare(t *transaction, header *entry.Header) error {
+	header.Kind = entry.Commit
+	t.unpublished.discardedOIDs = slices.Clone(t.changedTables)
+	change := d.entries.commitCatalog(t)
+	d.entries.releaseUnpublishedRows(t, true)
+	if change == nil {
+		return nil
+	}
+	change.Refills = nil
+	return cmp.Or(d.output.beginEntry(header, nil, change), d.output.endEntry())
 }

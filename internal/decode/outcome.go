@@ -92,6 +92,9 @@ func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err 
 
 func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Header) error {
 	defer d.removeTransaction(t)
+	if header.Kind == entry.CommitPrepared && t.isLost && d.gap == noGap && !slices.Contains(t.changedTables, 0) {
+		return d.commitRestoredPrepare(t, header)
+	}
 	var change *schema.Change
 	if header.Kind == entry.CommitPrepared {
 		change = d.entries.commitCatalog(t)

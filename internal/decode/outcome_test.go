@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/testbed/pgserver"
 )
 
@@ -31,7 +32,14 @@ func TestPreparedTransactionEndsWithoutVerdictRecord(t *testing.T) {
 	f.runScript("COMMIT PREPARED 'lost'")
 	r = f.decodeAll()
 	r.requireNothingHeld()
-	if last := r.parseOutput()[4]; last.Kind != entry.Gap {
-		t.Errorf("expected a Gap entry for the restored transaction, actual %+v", last)
+	var change *schema.Change
+	requireNoError(t, entry.ForEachMessage(r.messages, func(message entry.Message) (err error) {
+		if message.GetKind() == entry.MessageSchema {
+			change, err = entry.ParseSchema(message)
+		}
+		return err
+	}))
+	if change == nil || len(change.Rewritten) != 1 || len(change.Discarded) != 1 {
+		t.Errorf("expected that the restored transaction requires a copy of its table, actual change %+v", change)
 	}
 }

@@ -124,9 +124,16 @@ func readSize(r *codec.Reader) int64 {
 	return size
 }
 
+// lostTransactionTag replaces the boolean transaction.isIncomplete for transaction.isLost, from version 5.
+const lostTransactionTag = 2
+
 func appendTransaction(dst []byte, t *transaction) []byte {
 	dst = codec.AppendBool(codec.AppendInteger(codec.AppendInteger(dst, t.xid), t.writerXID), t.hasWriterMessages)
-	dst = codec.AppendBool(codec.AppendBytes(codec.AppendInteger(dst, t.prepareLSN), t.gid), t.isIncomplete)
+	if dst = codec.AppendBytes(codec.AppendInteger(dst, t.prepareLSN), t.gid); t.isLost {
+		dst = append(dst, lostTransactionTag)
+	} else {
+		dst = codec.AppendBool(dst, t.isIncomplete)
+	}
 	dst = codec.AppendList(dst, t.tables.list, func(dst []byte, table *schema.Table) []byte { return codec.AppendInteger(dst, table.ID) })
 	for _, b := range t.listBuffers() {
 		if dst = codec.AppendInteger(dst, b.spilledSize); b.spilledSize > 0 {
@@ -157,7 +164,8 @@ func (s *transactionStore) readTransaction(r *codec.Reader, version uint32, tabl
 	t.hasWriterMessages = r.ReadBool()
 	t.prepareLSN = codec.ReadInteger[pg.LSN](r)
 	t.gid = bytes.Clone(r.ReadBytes())
-	t.isIncomplete = r.ReadBool()
+	tag := codec.ReadInteger[uint8](r)
+	t.isIncomplete, t.isLost = tag != 0, tag == lostTransactionTag
 	for _, id := range codec.ReadList(r, codec.ReadInteger[schema.TableID]) {
 		if table := tables[id]; table != nil {
 			t.tables.add(table)

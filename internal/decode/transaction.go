@@ -42,6 +42,7 @@ type transaction struct {
 	changedTables entry.ChangedTables
 	// isIncomplete is true if the transaction has no unresolved Prepare entry, because of a gap or decodeRunningTransactions.
 	isIncomplete bool
+	isLost       bool // by rollBackLostPrepare, so changedTables is complete
 }
 
 func (t *transaction) hasPrepareEntry() bool { return t.prepareLSN != 0 && !t.isIncomplete }

@@ -61,7 +61,7 @@ func (t *transactionTable) findOrCreate(xid pg.XID) *transaction {
 	created.prepareLSN = 0
 	created.gid = created.gid[:0]
 	created.changedTables = nil
-	created.isIncomplete = false
+	created.isIncomplete, created.isLost = false, false
 	created.unpublished = unpublishedRows{}
 	t.list = append(t.list, created)
 	t.addXID(xid, created)

@@ -34,6 +34,30 @@ func TestGIDOfLostPrepareIsReusedAtOnce(t *testing.T) {
 	requireFirstGeneration(t, top, top.Subscribers...)
 }
 
+func TestCommitOfRestoredPrepareCopiesItsTables(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions("two_phase", "one_phase")
+	options.Subscriptions[1].Keys = topology.Keys{"two_phase": false}
+	top := topology.StartForTest(t, options)
+	server := top.Publisher.Server
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
+	top.Publisher.MustExec(t, "BEGIN; UPDATE item SET id = 2; PREPARE TRANSACTION 'payment'")
+	top.Subscribers[0].RequirePreparedGIDs(t, "payment")
+	requireNoError(t, server.Stop(t.Context()))
+	stateFiles, err := filepath.Glob(filepath.Join(server.DataDirectory, "pg_twophase", "*"))
+	requireNoError(t, err)
+	hiddenPath := filepath.Join(server.DataDirectory, "hidden")
+	requireNoError(t, errors.Join(os.Rename(stateFiles[0], hiddenPath), server.Start(t.Context())))
+	top.Publisher.MustExec(t, "CHECKPOINT")
+	top.Subscribers[0].RequirePreparedGIDs(t)
+	requireNoError(t, errors.Join(server.Stop(t.Context()), os.Rename(hiddenPath, stateFiles[0]), server.Start(t.Context())))
+	top.Relays[0].Kill()
+	requireNoError(t, top.Relays[0].Start())
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
+	top.RequireConverged(t)
+	requireFirstGeneration(t, top, top.Subscribers...)
+}
+
 func TestCommitOfPrepareThatWasHiddenAtTheFirstStartLosesSlots(t *testing.T) {
 	t.Parallel()
 	top := topology.CreateForTest(t, newItemOptions("copy"))
