@@ -3,10 +3,12 @@ package apply
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
@@ -145,16 +147,32 @@ func (w *entryWriter) recordPreparedChanges(changes []*schema.TableChange) error
 	})
 }
 
+// mayLackPartitionRows reports whether a change of the current verdict has partitions whose rows a PREPARE without its schema
+// has omitted. Built-in replication sends those rows, and an operator's skip gives them up.
+func (w *entryWriter) mayLackPartitionRows(change *schema.TableChange) bool {
+	if change.After == nil || change.Parent != nil || !slices.ContainsFunc(change.Partitions, func(partition schema.Partition) bool {
+		return partition.FormerName == (schema.TableName{})
+	}) {
+		return false
+	}
+	_, isAdopted := w.sequencer.ListAdopted()[w.header.PrepareLSN]
+	return !isAdopted && !slices.ContainsFunc(w.sequencer.GetState().Skipped, func(skipped order.SkippedPrepare) bool { return skipped.LSN == w.header.PrepareLSN })
+}
+
 // requirePreparedChanges checks the changes of a verdict. The prepared transaction lacks one if it was
 // skipped, if version 1 logged it, or if the slice was different at that time.
 func (w *entryWriter) requirePreparedChanges(changes []*schema.TableChange) error {
 	for _, change := range changes {
-		if !change.AffectsRows() {
+		if !change.AffectsRows() && !w.mayLackPartitionRows(change) {
 			continue
 		}
 		var isPrepared bool
 		err := w.runWithTimeout(func(ctx context.Context) (err error) {
-			isPrepared, err = w.store.HasPreparedChange(ctx, w.header.PrepareLSN, w.header.GID, change)
+			if change.AffectsRows() {
+				isPrepared, err = w.store.HasPreparedChange(ctx, w.header.PrepareLSN, w.header.GID, change)
+			} else {
+				isPrepared, err = w.store.HasAnyPreparedChange(ctx, w.header.PrepareLSN)
+			}
 			return err
 		})
 		if err != nil {

@@ -33,6 +33,12 @@ func (s *Store) HasPreparedChange(ctx context.Context, prepareLSN pg.LSN, gid st
 	return exists, err
 }
 
+// HasAnyPreparedChange reports whether a transaction was prepared with a schema change.
+func (s *Store) HasAnyPreparedChange(ctx context.Context, prepareLSN pg.LSN) (exists bool, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgfanout.prepared_changes WHERE subscription_id = $1 AND prepare_lsn = $2)", s.ID, int64(prepareLSN)).Scan(&exists)
+	return exists, err
+}
+
 // hashSharedObjects returns a digest of the schema and the types that a table starts to use. Other transactions can
 // alter those while the change is prepared, and the stream omits that DDL unless a committed table of the slice uses them.
 func hashSharedObjects(change *schema.TableChange) int64 {
