@@ -14,16 +14,13 @@ The search remains where no executor is possible: under `FORCE ROW LEVEL SECURIT
 
 **Cost.** Tables of such owners with a constraint, default, partition or user-defined type are written through literals, and a copy inserts their rows instead of swapping tables. A partition that an earlier release created below a parent with code needs its repair SQL once.
 
-**The race without an executor** (`new_domain_constraint_runs_as_applier_without_executor`). An owner can choose that case, by `FORCE ROW LEVEL SECURITY`. No check can close it:
+**Open: the race without an executor** (`new_domain_constraint_runs_as_applier_without_executor`). An owner can choose that case, by `FORCE ROW LEVEL SECURITY`. No check can close it:
 the server loads a domain's constraints, and calls their immutable functions, when the statement starts, and the owner can drop the constraint before a later check.
 No lock that a role can take delays `ALTER DOMAIN`. The statement needs a role that bypasses the policies but is otherwise the owner, and the applier creates no roles.
+What remains is to refuse every such table with a domain, array or composite type of a less privileged role, which would stop subscriptions that have no code.
 
 Three more designs were rejected without being built. A view of the applier would let the executor bypass the policies, but would block the owner's DDL. A permissive policy for the
 applier's sessions does not override restrictive ones. Converting each value in the executor misses the domains of unpublished columns and of constraints.
 
-**Fix.** A table whose less privileged owner is subject to row security is refused if a write can check a domain of a less privileged role. The repair SQL gives the domain to the applier's role.
-A scenario in `confinement.txt` runs it, and `check` prints it.
-
-**Cost.** Such a subscription stops once after the upgrade, even if its domain has no function.
-
-**Limit.** The race remains for `CREATE CAST` and a new field of a composite type, and for tables that lack an executor for another reason. Refusing those would stop every such table with an enum.
+**Failed attempt.** That refusal was built for domains under `FORCE ROW LEVEL SECURITY`, with repair SQL that gave them to the applier's role, and the script passed. It was undone:
+it stopped ordinary tables without any function, and their owner still had the same race through `CREATE CAST`.

@@ -249,7 +249,6 @@ type definition struct {
 	partitionRecordSQL string // "" without undecidedLeaves
 	defaults           []defaultRow
 	ownerCode          []ownerCodeRow
-	ownerDomains       []ownerDomainRow // only if row security applies to a less privileged owner
 	executor           executor
 	database           databaseRow // read only if canQuery
 }
@@ -283,9 +282,6 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		queueTableRows(batch, triggersSQL, definitions, func(d *definition) *[]triggerRow { return selectIf(d.relation.HasTriggers, &d.triggers) })
 		queueTableRows(batch, ownerCodeSQL, definitions, func(d *definition) *[]ownerCodeRow {
 			return selectIf(d.relation.HasExpressions || d.relation.HasDefaults, &d.ownerCode)
-		})
-		queueTableRows(batch, ownerDomainsSQL, definitions, func(d *definition) *[]ownerDomainRow {
-			return selectIf(d.relation.HasRowSecurityForOwner && d.relation.UnprivilegedOwner != "", &d.ownerDomains)
 		})
 		queueTableRows(batch, memberFingerprintsSQL, definitions, func(d *definition) *[]fingerprintRow { return selectIf(isInstalled, &d.memberFingerprints) })
 		queueTableRows(batch, typeFingerprintsSQL, definitions, func(d *definition) *[]fingerprintRow {

@@ -14,15 +14,7 @@ import (
 // the parameters of columnsSQL. It follows the node trees of all expressions, and writes types and trigger functions like
 // the fields of such a tree. A function is harmless if it is built in or written in C, anybody may call it, and it can neither
 // run a statement nor convert a value to a type that it is given.
-const ownerCodeSQL = tableExpressionsSQL + codeSearchEndSQL
-
-// ownerDomainsSQL finds the domains that a write of the table can check, and to which a less privileged role can add a constraint.
-const ownerDomainsSQL = tableExpressionsSQL + codeSearchStepSQL + `
-SELECT DISTINCT coalesce(default_column::text, ''), domain_name FROM expression, LATERAL (SELECT (pg_catalog.regexp_matches(tree, ':\w*typ\w* (\d{5,})', 'gi'))[1]::oid) used(type),
-  LATERAL (SELECT pg_catalog.format('%s.%I', typnamespace::regnamespace, typname) FROM pg_catalog.pg_type
-    WHERE oid = type AND typtype = 'd' AND NOT pg_catalog.pg_has_role(typowner, current_user, 'USAGE') OFFSET 0) domains(domain_name) ORDER BY 2`
-
-const tableExpressionsSQL = codeSearchStartSQL + `
+const ownerCodeSQL = codeSearchStartSQL + `
   SELECT default_column, (SELECT relowner FROM pg_catalog.pg_class WHERE oid = member),
     CASE WHEN is_member THEN 'partition' ELSE 'parent' END, is_column_type, tree COLLATE "C"
   FROM (SELECT pg_catalog.unnest($2), true UNION ALL SELECT relid::oid, false FROM pg_catalog.pg_partition_ancestors($1) WHERE relid::oid <> $1) related(member, is_member), LATERAL (
@@ -34,7 +26,7 @@ const tableExpressionsSQL = codeSearchStartSQL + `
     UNION ALL SELECT NULL, false, conbin::text FROM pg_catalog.pg_constraint WHERE conrelid = member
     UNION ALL SELECT NULL, false, pg_catalog.concat(indexprs, indpred) FROM pg_catalog.pg_index WHERE indrelid = member
     UNION ALL SELECT NULL, false, partexprs::text FROM pg_catalog.pg_partitioned_table WHERE partrelid = member
-    UNION ALL SELECT NULL, false, stxexprs::text FROM pg_catalog.pg_statistic_ext WHERE stxrelid = member AND is_member) own(default_column, is_column_type, tree)`
+    UNION ALL SELECT NULL, false, stxexprs::text FROM pg_catalog.pg_statistic_ext WHERE stxrelid = member AND is_member) own(default_column, is_column_type, tree)` + codeSearchEndSQL
 
 // typeCodeSQL is ownerCodeSQL for new columns of the table $1, whose types $2 are given as SQL.
 const typeCodeSQL = codeSearchStartSQL + `
@@ -42,7 +34,7 @@ const typeCodeSQL = codeSearchStartSQL + `
 
 const codeSearchStartSQL = "WITH RECURSIVE expression(default_column, owner, object_kind, is_column_type, tree) AS ("
 
-const codeSearchStepSQL = `
+const codeSearchEndSQL = `
   UNION
   SELECT default_column, (SELECT typowner FROM pg_catalog.pg_type WHERE oid = type), 'type', is_column_type AND is_type, part COLLATE "C" FROM expression,
     LATERAL (SELECT (pg_catalog.regexp_matches(tree, ':\w*typ\w* (\d{5,})', 'gi'))[1]::oid) used(type), LATERAL (
@@ -55,9 +47,7 @@ const codeSearchStepSQL = `
     UNION ALL SELECT true, pg_catalog.concat(':resulttype ', rngtypid) FROM pg_catalog.pg_range WHERE rngmultitypid = type
     UNION ALL SELECT true, pg_catalog.concat(':resulttype ', atttypid) FROM pg_catalog.pg_attribute
       WHERE attrelid = (SELECT typrelid FROM pg_catalog.pg_type WHERE oid = type) AND attnum > 0) parts(is_type, part)
-)`
-
-const codeSearchEndSQL = codeSearchStepSQL + `
+)
 SELECT coalesce(default_column::text, ''), function_oid, function_name, object_kind,
   CASE WHEN pg_catalog.pg_has_role(owner, current_user, 'USAGE') OR pg_catalog.pg_has_role(owner, (SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1), 'USAGE')
     THEN '' ELSE pg_catalog.pg_get_userbyid(owner)::text END,
@@ -122,27 +112,6 @@ func (t tableBuilder) confineToOwner(code []ownerCodeRow) error {
 		t.preventMerging()
 	}
 	return t.chooseRole(d)
-}
-
-// ownerDomainRow is a row of ownerDomainsSQL. DefaultColumn is as in ownerCodeRow, and Name is SQL.
-type ownerDomainRow struct{ DefaultColumn, Name string }
-
-// refuseOwnerDomains refuses the domains of less privileged roles in a table that row security keeps from having an executor.
-// ALTER DOMAIN takes no lock that a write holds, so no guard could keep a new constraint from running as the connection's role.
-func (t tableBuilder) refuseOwnerDomains() error {
-	var names, transfers []string
-	for _, row := range t.definition.ownerDomains {
-		if t.Source.FindColumn(row.DefaultColumn) < 0 && !slices.Contains(names, row.Name) {
-			names = append(names, row.Name)
-			transfers = append(transfers, "ALTER DOMAIN "+row.Name+" OWNER TO "+pg.QuoteIdentifier(t.definition.relation.Role))
-		}
-	}
-	if names == nil {
-		return nil
-	}
-	return failure.New(failure.CodeSubscriberPrivilege, "row-level security applies to its owner, so a constraint that a less privileged role adds to %s would run as %s; "+
-		"give that role the domain, or give the table an owner with BYPASSRLS", strings.Join(names, " or "), t.definition.relation.Role).
-		WithTable(t.Source.Name).WithRepairSQL(strings.Join(transfers, "; "))
 }
 
 // partitionTransferBlock gives the role %[1]s the table %[2]s, and the other partitions of its root that have the same owner. If the
