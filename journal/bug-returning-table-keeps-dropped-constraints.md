@@ -8,9 +8,12 @@
 
 **Fix.** The applier compares it with the definition in `pgfanout.departures`, unless the subscriber has written the table since.
 
-**Limit.** Keys and inherited constraints stay. A changed type of a column that the applier has not created still stops the copy if a value does not fit;
+**Regression.** An independent test of schema changes, by a model, found that an unchanged table lost `NOT NULL` (`definitions/returning_table_loses_not_null`). From PostgreSQL 18,
+the definition of an entering table omits it, and a column list hides other constraints. What the definition may omit is no longer compared.
+
+**Limit.** Keys, inherited constraints, and partial or expression indexes stay, as does `NOT NULL` from a PostgreSQL 18 publisher. A changed type of a column that the applier has not created still stops the copy if a value does not fit;
 converting it would stop a table with a view whose values do fit.
 
-**Test.** Three scenarios in `returning_tables.txt`.
+**Test.** Four scenarios in `returning_tables.txt`.
 
 **Cost.** One more read of the catalog for each returning table.

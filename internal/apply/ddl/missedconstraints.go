@@ -10,6 +10,7 @@ import (
 // lacks in change.After. It keeps the keys, which nothing would replace, and what the table inherits.
 func (g *Generator) DropMissedConstraints(change *schema.TableChange) {
 	table := g.Catalog.Tables[change.After.Table.Name]
+	change = &schema.TableChange{Before: selectComparableDefinition(change.Before, change.After), After: change.After}
 	for _, index := range table.Indexes {
 		if index.IsPrimary || index.IsIdentity {
 			table.Constraints = slices.DeleteFunc(table.Constraints, func(constraint Constraint) bool { return constraint.IndexOID == index.OID })
@@ -29,4 +30,18 @@ func (g *Generator) DropMissedConstraints(change *schema.TableChange) {
 	for index := firstIndex; index < len(g.Statements); index++ {
 		g.Statements[index].IgnoredStates = []string{classAccessRuleViolation, stateDependentObjects}
 	}
+}
+
+// selectComparableDefinition returns before without what after may omit although the publisher still has it.
+func selectComparableDefinition(before, after *schema.SliceTable) *schema.SliceTable {
+	definition := *before.Definition
+	isUnpublished := func(number int16) bool { return after.Table.FindColumnByNumber(number) < 0 }
+	definition.Constraints = slices.DeleteFunc(slices.Clone(definition.Constraints), func(constraint schema.Constraint) bool {
+		return constraint.Domain == 0 && (len(constraint.Columns) == 0 || slices.ContainsFunc(constraint.Columns, isUnpublished))
+	})
+	definition.Indexes = slices.DeleteFunc(slices.Clone(definition.Indexes), func(index schema.Index) bool { return slices.ContainsFunc(index.Columns, isUnpublished) })
+	if len(after.Definition.NotNullColumns) == 0 { // as for any table that enters the slice from PostgreSQL 18
+		definition.NotNullColumns = nil
+	}
+	return &schema.SliceTable{Table: before.Table, Definition: &definition}
 }
