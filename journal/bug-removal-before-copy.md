@@ -20,6 +20,13 @@ The applier can itself ask for the omission, before an operator runs DDL that wo
 - Copying the departed table from the snapshot, or keeping the earlier filter in force. Both send rows from outside the slice.
 - Taking the table out of the excluded set. Its schema changes would then differ from those that the applier had asked a copy for, and it would ask forever.
 
+**Regressions of the first version,** from an independent test of it, by a model (`removal/`). The first three now count as the third case.
+
+- An UPDATE that moved a row into the last filter became an INSERT beside the row's old version.
+- A change could conflict with a row outside that filter, without a printed remedy.
+- A TRUNCATE was sent without the copied table that references it.
+- A PREPARE that was sent after the departure had the last filter, which no copy had delivered. The store now records the position of the earlier one.
+
 **Test.** `testbed/compat/testdata/canceled_copies.txt`, and the script.
 
-**Cost.** Removing a table whose copy cannot succeed, as under a refused filter, needs one `resync --table` if the table was written meanwhile. A row outside the last filter stays as it was, so a delivered change can conflict with it in a unique index.
+**Cost.** Removing a table whose copy cannot succeed, as under a refused filter, needs one `resync --table` if the table was written meanwhile. A row outside the last filter stays as it was.

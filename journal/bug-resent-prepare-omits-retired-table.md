@@ -1,6 +1,6 @@
 # A transaction that was prepared again lacked its rows of a retired table
 
-**Found by** the author of the earlier fix, a model (`resend/resent_prepare_omits_retired_table_with_altered_type`). Its successor's tests found the last three causes.
+**Found by** the author of the earlier fix, a model (`resend/resent_prepare_omits_retired_table_with_altered_type`). Reading and testing this fix found the last two causes.
 
 **Symptom.** A table left the publication while a transaction was in doubt. Prepared again, or committed with a copy, that silently lacked its rows of the table. In the last case they entered the table's successor.
 
@@ -15,4 +15,4 @@
 
 **Test.** The scenarios "resent rows ..." in `testbed/compat/testdata/resent_prepares.txt`, and the script.
 
-**Cost.** One list in the Copy entry, and a read of the log since the departure if a type has changed. The resent rows follow the filter at the departure. If that was wider than the last copied one, an UPDATE of a row that the subscriber lacks is a conflict.
+**Cost.** One list in the Copy entry, and a read of the log since the departure if a type has changed.

@@ -41,12 +41,13 @@ type copyWriter struct {
 	info       *protocol.StreamInfo
 	openWriter func() (*target.Writer, error)
 
-	preparesToResend []pg.LSN
-	alteredTables    []schema.TableName // see entry.CopyStart
-	departures       []entry.Departure  // likewise
-	shouldSwap       bool
-	installedTables  map[schema.TableName]bool
-	claimedTables    map[schema.TableName]*target.Table
+	preparesToResend  []pg.LSN
+	alteredTables     []schema.TableName // see entry.CopyStart
+	departures        []entry.Departure  // likewise
+	intersectedTables []pg.OID           // likewise
+	shouldSwap        bool
+	installedTables   map[schema.TableName]bool
+	claimedTables     map[schema.TableName]*target.Table
 	// stagingIDs is not nil while the changes of the entry go to the staging tables.
 	stagingIDs map[schema.TableID]schema.TableID // by the ID of the published descriptor
 	// redirectedTables lists the tables whose staging tables have received changes.
@@ -90,7 +91,7 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 			return err
 		}
 	}
-	w.alteredTables, w.departures = start.AlteredTables, start.Departures
+	w.alteredTables, w.departures, w.intersectedTables = start.AlteredTables, start.Departures, start.IntersectedTables
 	for _, departure := range start.Departures {
 		w.mayGetPreparedRows[departure.Table] = true
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/pipeline"
@@ -107,6 +108,9 @@ func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 		return errRestart
 	}
 	stop := newStopError(header, w.describeStatement(err), w.addRemedy(err))
+	if classifyError(err) == protocol.StateConflict && w.copy.hasEntryFailed && statement.Table != nil && slices.Contains(w.copy.intersectedTables, statement.Table.Source.OID) {
+		return w.recordPendingCopy(entry.CopyRequired{Table: statement.Table.Source.Name, Reason: "a change conflicts with the rows that its canceled copy has left"})
+	}
 	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		if isUniqueCheck {
 			stop.state = protocol.StateConflict

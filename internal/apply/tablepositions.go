@@ -39,19 +39,23 @@ func (w *entryWriter) recordDepartures(changes []*schema.TableChange) error {
 		return state.Position.LSN, state.GetRestartLSN(w.sequencer.ListAdopted()) < state.Position.LSN
 	})
 	for _, change := range changes {
-		isPending := func(pending entry.PendingCopy) bool {
-			return pending.Table == change.Before.Table.Name && (pending.Mode != entry.CopyModeWiden || pending.LSN == 0 || pending.IsRequested)
-		}
 		if change.After != nil || !change.StillExists {
 			continue
 		}
 		w.isDeparted[change.GetTableOID()] = true
-		if w.header.Kind == entry.Copy || slices.ContainsFunc(w.sequencer.GetSettings().CopyTables, isPending) { // see entry.CopyStart.Departures
+		var storedLSN pg.LSN
+		isOmitted := false
+		for _, pending := range w.sequencer.GetSettings().CopyTables {
+			if pending.Table == change.Before.Table.Name {
+				storedLSN, isOmitted = pending.LSN, pending.Mode != entry.CopyModeWiden || pending.LSN == 0 || pending.IsRequested
+			}
+		}
+		if isOmitted || w.header.Kind == entry.Copy { // see entry.CopyStart.Departures
 			continue
 		}
 		if lsn, hasUnresolvedPrepare := getPosition(); hasUnresolvedPrepare {
 			w.mayGetPreparedRows[change.GetTableOID()] = true
-			if err := w.store.RecordDeparture(w.sessionContext, change.GetTableOID(), lsn); err != nil {
+			if err := w.store.RecordDeparture(w.sessionContext, entry.Departure{Table: change.GetTableOID(), LSN: lsn, StoredLSN: storedLSN}); err != nil {
 				return err
 			}
 		}
@@ -65,7 +69,7 @@ func (c *controlConnection) forgetDeparture(publisherOID pg.OID) error {
 		return nil
 	}
 	c.isForgotten[publisherOID] = true
-	return c.store.RecordDeparture(c.sessionContext, publisherOID, 0)
+	return c.store.RecordDeparture(c.sessionContext, entry.Departure{Table: publisherOID})
 }
 
 // resolveRetiredName returns a descriptor with the present name of its table, which earlier DDL of a Copy entry can have retired and renamed.
@@ -99,12 +103,12 @@ func (w *copyWriter) queueTablePositions() {
 			return pending.IsRequested && pending.Table == position.RetiredName.ToSchema()
 		}
 		if position.DepartureLSN != 0 && slices.ContainsFunc(w.settings.CopyTables, isRequested) {
-			w.store.ID.QueueDeparture(w.writer.Conn, position.OID, 0)
+			w.store.ID.QueueDeparture(w.writer.Conn, entry.Departure{Table: position.OID})
 		}
 	}
 	for _, departure := range w.departures {
 		if !w.isForgotten[departure.Table] {
-			w.store.ID.QueueDeparture(w.writer.Conn, departure.Table, departure.LSN)
+			w.store.ID.QueueDeparture(w.writer.Conn, departure)
 		}
 	}
 	for _, source := range w.staged.ListSources() {

@@ -50,6 +50,8 @@ type TablePosition struct {
 	CopyLSN pg.LSN `json:"copy_lsn,omitzero"`
 	// DepartureLSN is the last position at which the slice had the table, or 0. An earlier entry keeps its rows of the table.
 	DepartureLSN pg.LSN `json:"departure_lsn,omitzero"`
+	// StoredLSN is the last position at which the subscriber had the table's whole slice, if it awaited a copy at DepartureLSN, or 0.
+	StoredLSN pg.LSN `json:"stored_lsn,omitzero"`
 	// RetiredName is the present name of the subscriber's table, if DepartureLSN is set.
 	RetiredName TableName `json:"retired_name,omitzero"`
 }

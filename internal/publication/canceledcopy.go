@@ -8,6 +8,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -15,11 +16,16 @@ import (
 // slice before the copy's position. The filter therefore passes its changes, for the rows and columns that both the subscriber's table
 // and the slice have. If they do not fit that table, the target is incomplete, and an operator decides.
 
-var errOutdatedRows = errors.New("the change needs rows that only a copy can deliver")
+var (
+	errOutdatedRows  = errors.New("the change needs rows that only a copy can deliver")
+	errUnknownOldRow = failure.New(failure.CodeCopyRequired, "it left the publication while it awaited a copy, and a prepared transaction "+
+		"moves a row into its last row filter; a resync continues without that transaction's rows of it")
+)
 
 // canceledCopy describes the subscriber's rows of an excluded target that the copy lacks. For the zero value, they equal its slice.
 type canceledCopy struct {
 	target     *Table // the part of the slice that the subscriber has
+	storedLSN  pg.LSN // the last position at which that was all of it, if target is set
 	isOutdated bool   // no change fits them
 	isAbsent   bool   // the target has entered the slice since its last copy, so it is in no prefix that readers see
 }
@@ -61,7 +67,7 @@ func (f *Filter) SetPendingCopies(pendingCopies []entry.PendingCopy, position pg
 			if target := f.slice.findTarget(oid); earlier == nil {
 				canceled.isAbsent = true
 			} else {
-				canceled.target = intersectTargets(earlier, target)
+				canceled.target, canceled.storedLSN = intersectTargets(earlier, target), pending.LSN
 				canceled.isOutdated = canceled.isOutdated || earlier.relation.ID != target.relation.ID
 			}
 		}
@@ -72,6 +78,16 @@ func (f *Filter) SetPendingCopies(pendingCopies []entry.PendingCopy, position pg
 
 // GetIncompleteTable returns the first target with a change that neither the output nor the copy has, or the zero value.
 func (c *canceledCopies) GetIncompleteTable() schema.TableName { return c.incompleteTable }
+
+// ListIntersectedTables returns the targets of which the output has only the changes that all their versions select.
+func (c *canceledCopies) ListIntersectedTables() (oids []pg.OID) {
+	for oid, canceled := range c.canceledByOID {
+		if canceled.target != nil {
+			oids = append(oids, oid)
+		}
+	}
+	return oids
+}
 
 // isInCopySlice is true for a filter that has no copy's state.
 func (f *Filter) isInCopySlice(oid pg.OID) bool {
@@ -90,12 +106,13 @@ func (f *Filter) recordCanceledCopy(predecessor, target *Table) {
 		return
 	}
 	if predecessor == nil {
-		f.canceledByOID[oid] = canceledCopy{isAbsent: true}
+		f.canceledByOID[oid] = canceledCopy{target: f.canceledByOID[oid].target, isAbsent: true}
 		return
 	}
 	canceled := f.canceledByOID[predecessor.Table.OID]
 	if canceled.isOutdated = canceled.isOutdated || !hasOnlyOtherRules(predecessor, target, f.details.change); !canceled.isOutdated {
 		canceled.target = intersectTargets(cmp.Or(canceled.target, predecessor), target)
+		canceled.storedLSN = cmp.Or(canceled.storedLSN, f.getHeader().LSN)
 	}
 	f.canceledByOID[oid] = canceled
 }
@@ -116,11 +133,29 @@ func intersectTargets(earlier, later *Table) *Table {
 	if len(columns) < len(later.Table.Columns) {
 		common.Table = later.newDescriptor(columns, later.Table)
 	}
+	if common.hasOtherRows, common.storedFilters = earlier.hasOtherRows, earlier.storedFilters; !earlier.hasOtherRows {
+		common.hasOtherRows, common.storedFilters = !coversRows(later, earlier), earlier.actionFilters[schema.ActionUpdate]
+	}
 	common.actionFilters = map[schema.Action][]RowFilter{}
 	for _, action := range rowActions {
 		common.actionFilters[action] = intersectFilters(earlier.actionFilters[action], later.actionFilters[action])
 	}
 	return &common
+}
+
+// mayStoreRejectedRow takes the old tuple of an UPDATE that moves a row into the route's filter.
+func (r *route) mayStoreRejectedRow(tuple entry.Tuple) bool {
+	if !r.target.hasOtherRows || r.target.storedFilters == nil {
+		return r.target.hasOtherRows
+	}
+	if r.storedPredicate == nil {
+		var err error
+		if r.storedPredicate, err = r.compileFilters(r.target.storedFilters); err != nil {
+			return true
+		}
+	}
+	isMatch, err := r.storedPredicate.Evaluate(tuple)
+	return isMatch || err != nil
 }
 
 func intersectFilters(earlier, later []RowFilter) []RowFilter {

@@ -122,10 +122,10 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 		// Only a TRUNCATE that names the root removes the rows that a subscriber has kept of removed partitions.
 		omitsRoot := r.target.IsPartitioned && !isTruncated[r.target.Table.OID] && f.canRemoveByBound(r.target)
 		switch {
-		case r.target.IsPartitioned && !isTruncated[r.target.Table.OID] && f.markIncomplete(r.target):
+		case (hasExcluded || r.target.IsPartitioned && !isTruncated[r.target.Table.OID]) && f.markIncomplete(r.target):
 		case len(sourceOIDs[r.target]) < len(r.target.Sources), omitsRoot:
 			dst = f.appendPartialTruncate(dst, r.target, slices.Sorted(maps.Keys(sourceOIDs[r.target])))
-		case hasExcluded && r.target.IsFullyPublished && !f.isCopyCanceled(r.target):
+		case hasExcluded && r.target.IsFullyPublished:
 			// TRUNCATE without the excluded table fails if that has a foreign key to this one.
 			dst = f.requireCopy(dst, r.target, "it was truncated together with a table that awaits its copy", true)
 		case r.columnErr != nil:

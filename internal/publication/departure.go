@@ -18,6 +18,9 @@ type Departure struct {
 	LSN   pg.LSN
 	// Name is that of the subscriber's table. The applier finds one that an earlier message of a Copy entry has renamed.
 	Name schema.TableName
+	// StoredLSN is as in protocol.TablePosition. StoredState is in force there, and is nil if that is unknown or follows the position of a held stream.
+	StoredLSN   pg.LSN
+	StoredState *schema.State
 	// HasLaterRows reports that the output for a held stream can have rows of the target after its departure.
 	HasLaterRows bool
 
@@ -37,7 +40,9 @@ func (f *Filter) recordHeldDepartures(departures []schema.TableChange) {
 	f.stableLSN, f.resentLSN = header.EndLSN, 0
 	for _, departure := range departures {
 		if canceled := f.canceledByOID[departure.GetTableOID()]; departure.StillExists && !canceled.isAbsent {
-			f.heldDepartures[departure.GetTableOID()] = Departure{State: f.details.previousState, LSN: header.LSN, Name: departure.Before.Table.Name, canceled: canceled}
+			f.heldDepartures[departure.GetTableOID()] = Departure{
+				State: f.details.previousState, LSN: header.LSN, Name: departure.Before.Table.Name, StoredLSN: canceled.storedLSN, canceled: canceled,
+			}
 		}
 	}
 }
@@ -109,6 +114,11 @@ func (f *Filter) buildDepartedTarget(oid pg.OID, departure Departure) (*Table, e
 	// newRoute builds a descriptor from relation unless its input is Table itself.
 	target.state, target.Table, target.relation = departure.State, new(*target.Table), new(*target.relation)
 	target.relation.Name = departure.Name
+	if departure.StoredState != nil {
+		if stored := resolveRules(departure.StoredState, f.publications, oid); stored != nil && stored.Table.OID == oid {
+			target = intersectTargets(stored, target)
+		}
+	}
 	present := cmp.Or(f.details.committedState, f.state)
 	if len(listAlteredTypes(target.Table, present.Relations.Get(oid).Table)) == 0 {
 		return target, nil

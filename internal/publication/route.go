@@ -35,6 +35,7 @@ type route struct {
 	widened  *route // under the later version of target; see mayMatchLaterFilter
 
 	insert, update, delete rule
+	storedPredicate        *rowfilter.Predicate // see mayStoreRejectedRow
 
 	output       *schema.Table
 	inputIndexes []int         // for each column of output

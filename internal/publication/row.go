@@ -143,6 +143,9 @@ func (f *Filter) mergeTuples(r *route, row entry.Row) error {
 
 // appendEnteringRow turns an Update into an Insert, which needs every published value.
 func (f *Filter) appendEnteringRow(dst []byte, r *route, row entry.Row) ([]byte, error) {
+	if r.mayStoreRejectedRow(row.Old) {
+		return f.failChange(dst, r, r.wrapError(errUnknownOldRow)), nil
+	}
 	if err := f.mergeTuples(r, row); err != nil {
 		return dst, err
 	}

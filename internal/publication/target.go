@@ -30,6 +30,8 @@ type Table struct {
 	isListed           bool                 // as in schema.TableChange
 	inheritance        []schema.Inheritance // set only by ResolveSlice
 	state              *schema.State        // set only by ResolveSlice and buildDepartedTarget
+	hasOtherRows       bool                 // of a result of intersectTargets: the subscriber also has rows that its filters reject
+	storedFilters      []RowFilter          // select all rows of the subscriber, if hasOtherRows
 	hasColumnList      bool
 	hasStoredGenerated bool
 	columnListErr      error

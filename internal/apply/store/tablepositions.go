@@ -8,6 +8,7 @@ import (
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -18,8 +19,8 @@ const (
 		FROM pgfanout.replicated_tables r, pgfanout.get_ownership($1, r.table_oid) latest
 		WHERE r.subscription_id = $1 AND latest.state = 'retired' ORDER BY latest.publisher_oid, latest.id DESC`
 
-	recordDepartureSQL = `INSERT INTO pgfanout.table_positions VALUES ($1::int8, $2::int8::oid, 0, $3::int8)
-		ON CONFLICT (subscription_id, publisher_oid) DO UPDATE SET departure_lsn = $3`
+	recordDepartureSQL = `INSERT INTO pgfanout.table_positions VALUES ($1::int8, $2::int8::oid, 0, $3::int8, $4::int8)
+		ON CONFLICT (subscription_id, publisher_oid) DO UPDATE SET departure_lsn = $3, stored_lsn = $4`
 )
 
 // ListTablePositions returns the records that concern a Prepare entry at or above minLSN. It omits the departure of a table
@@ -27,26 +28,26 @@ const (
 func (s *Store) ListTablePositions(ctx context.Context, minLSN pg.LSN) ([]protocol.TablePosition, error) {
 	rows, _ := s.Conn.Query(ctx, `WITH positions AS (SELECT * FROM pgfanout.table_positions WHERE subscription_id = $1 AND greatest(copy_lsn, departure_lsn) > $2),
 		retired AS MATERIALIZED (SELECT * FROM (`+retiredTablesSQL+`) tables WHERE EXISTS (SELECT FROM positions WHERE departure_lsn > $2))
-		SELECT publisher_oid, copy_lsn, CASE WHEN relname IS NULL THEN 0 WHEN pgfanout.find_other_writer($1, table_oid) IS NULL THEN departure_lsn ELSE 0 END,
+		SELECT publisher_oid, copy_lsn, stored_lsn, CASE WHEN relname IS NULL THEN 0 WHEN pgfanout.find_other_writer($1, table_oid) IS NULL THEN departure_lsn ELSE 0 END,
 			(SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text
 		FROM positions LEFT JOIN retired USING (publisher_oid) LEFT JOIN pg_class ON oid = table_oid`, s.ID, int64(minLSN)) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (position protocol.TablePosition, err error) {
-		var copyLSN, departureLSN int64
-		err = row.Scan(&position.OID, &copyLSN, &departureLSN, &position.RetiredName.Namespace, &position.RetiredName.Name)
-		position.CopyLSN, position.DepartureLSN = pg.LSN(copyLSN), pg.LSN(departureLSN)
+		var copyLSN, storedLSN, departureLSN int64
+		err = row.Scan(&position.OID, &copyLSN, &storedLSN, &departureLSN, &position.RetiredName.Namespace, &position.RetiredName.Name)
+		position.CopyLSN, position.StoredLSN, position.DepartureLSN = pg.LSN(copyLSN), pg.LSN(storedLSN), pg.LSN(departureLSN)
 		return position, err
 	})
 }
 
-// RecordDeparture stores protocol.TablePosition.DepartureLSN.
-func (s *Store) RecordDeparture(ctx context.Context, publisherOID pg.OID, lsn pg.LSN) error {
-	_, err := s.Conn.Exec(ctx, recordDepartureSQL, int64(s.ID), int64(publisherOID), int64(lsn))
+// RecordDeparture stores protocol.TablePosition.DepartureLSN and StoredLSN.
+func (s *Store) RecordDeparture(ctx context.Context, departure entry.Departure) error {
+	_, err := s.Conn.Exec(ctx, recordDepartureSQL, int64(s.ID), int64(departure.Table), int64(departure.LSN), int64(departure.StoredLSN))
 	return err
 }
 
 // QueueDeparture queues the statement of RecordDeparture.
-func (id ID) QueueDeparture(conn *pipeline.Conn, publisherOID pg.OID, lsn pg.LSN) {
-	conn.Queue(recordDepartureSQL, int64(id), int64(publisherOID), int64(lsn))
+func (id ID) QueueDeparture(conn *pipeline.Conn, departure entry.Departure) {
+	conn.Queue(recordDepartureSQL, int64(id), int64(departure.Table), int64(departure.LSN), int64(departure.StoredLSN))
 }
 
 // FindRetiredName returns protocol.TablePosition.RetiredName, or the zero value.

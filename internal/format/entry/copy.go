@@ -86,8 +86,9 @@ type UnresolvedPrepare struct {
 
 // Departure is a table that the entry at LSN has removed from the slice. Transactions that were prepared before keep their rows of it.
 type Departure struct {
-	Table pg.OID
-	LSN   pg.LSN
+	Table     pg.OID
+	LSN       pg.LSN
+	StoredLSN pg.LSN // as in protocol.TablePosition
 }
 
 // CopyStart is the first message of a Copy entry. The entry completes every pending copy.
@@ -97,6 +98,8 @@ type CopyStart struct {
 	AlteredTables []schema.TableName
 	// Departures has those of the same entries that precede the verdict of an earlier Prepare entry.
 	Departures []Departure
+	// IntersectedTables has the tables whose copies those entries have canceled. Their changes can conflict with outdated rows.
+	IntersectedTables []pg.OID
 }
 
 // AppendCopyStart appends a CopyStart message.
@@ -105,9 +108,9 @@ func AppendCopyStart(dst []byte, start CopyStart) []byte {
 		return codec.AppendBytes(codec.AppendInteger(codec.AppendInteger(dst, prepare.LSN), prepare.Effect), prepare.Messages)
 	})
 	message = codec.AppendList(codec.AppendList(message, start.AlteredTables, schema.AppendTableName), start.Departures, func(dst []byte, departure Departure) []byte {
-		return codec.AppendInteger(codec.AppendInteger(dst, departure.Table), departure.LSN)
+		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, departure.Table), departure.LSN), departure.StoredLSN)
 	})
-	return FinishMessage(message, len(dst))
+	return FinishMessage(codec.AppendList(message, start.IntersectedTables, codec.AppendInteger), len(dst))
 }
 
 // ParseCopyStart decodes a CopyStart message. The result aliases the message.
@@ -116,7 +119,7 @@ func ParseCopyStart(message Message) (CopyStart, error) {
 		return CopyStart{Prepares: codec.ReadList(r, func(r *codec.Reader) UnresolvedPrepare {
 			return UnresolvedPrepare{LSN: codec.ReadInteger[pg.LSN](r), Effect: codec.ReadInteger[PrepareEffect](r), Messages: r.ReadBytes()}
 		}), AlteredTables: codec.ReadList(r, schema.ReadTableName), Departures: codec.ReadList(r, func(r *codec.Reader) Departure {
-			return Departure{Table: codec.ReadInteger[pg.OID](r), LSN: codec.ReadInteger[pg.LSN](r)}
-		})}
+			return Departure{Table: codec.ReadInteger[pg.OID](r), LSN: codec.ReadInteger[pg.LSN](r), StoredLSN: codec.ReadInteger[pg.LSN](r)}
+		}), IntersectedTables: codec.ReadList(r, codec.ReadInteger[pg.OID])}
 	})
 }

@@ -108,10 +108,10 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 			return err
 		}
 	}
-	start := entry.CopyStart{Prepares: prepares, AlteredTables: selected.altered.listNames()}
+	start := entry.CopyStart{Prepares: prepares, AlteredTables: selected.altered.listNames(), IntersectedTables: selected.intersectedTables}
 	for oid, departure := range selected.departures {
 		if departure.HasLaterRows || len(prepares) > 0 && prepares[0].LSN < departure.LSN {
-			start.Departures = append(start.Departures, entry.Departure{Table: oid, LSN: departure.LSN})
+			start.Departures = append(start.Departures, entry.Departure{Table: oid, LSN: departure.LSN, StoredLSN: departure.StoredLSN})
 		}
 	}
 	output := &outputBuffer{next: w.Send, messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), start)}
@@ -275,7 +275,7 @@ func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *select
 		history.positions[target.Table.OID] = protocol.TablePosition{OID: target.Table.OID, CopyLSN: endLSN}
 	}
 	for oid, departure := range selected.departures {
-		history.positions[oid] = protocol.TablePosition{OID: oid, DepartureLSN: departure.LSN, RetiredName: protocol.NewTableName(departure.Name)}
+		history.positions[oid] = protocol.TablePosition{OID: oid, DepartureLSN: departure.LSN, StoredLSN: departure.StoredLSN, RetiredName: protocol.NewTableName(departure.Name)}
 	}
 	byLSN := map[pg.LSN]*entry.UnresolvedPrepare{}
 	for index := range prepares {

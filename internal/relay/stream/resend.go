@@ -57,7 +57,11 @@ func (h *deliveryHistory) ReadDeparture(prepareLSN pg.LSN, target pg.OID) (publi
 		return publication.Departure{}, nil
 	}
 	state, err := h.readState(position.DepartureLSN)
-	return publication.Departure{State: state, LSN: position.DepartureLSN, Name: position.RetiredName.ToSchema()}, err
+	departure := publication.Departure{State: state, LSN: position.DepartureLSN, Name: position.RetiredName.ToSchema(), StoredLSN: position.StoredLSN}
+	if err == nil && position.StoredLSN != 0 {
+		departure.StoredState, err = h.readRetainedState(position.StoredLSN)
+	}
+	return departure, err
 }
 
 func (h *deliveryHistory) VisitTableVersions(table pg.OID, startLSN, endLSN pg.LSN, visit func(*schema.State)) error {

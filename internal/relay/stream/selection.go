@@ -45,9 +45,10 @@ type selection struct {
 	excluded  nameSet
 	transient *transientTables
 	altered   nameSet // see entry.CopyStart
-	// incompleteTable and departures are the results of the filter for the entries that a held stream skips.
-	incompleteTable schema.TableName
-	departures      map[pg.OID]publication.Departure
+	// These are the results of the filter for the entries that a held stream skips.
+	incompleteTable   schema.TableName
+	departures        map[pg.OID]publication.Departure
+	intersectedTables []pg.OID
 }
 
 // copyPlanner finds in the change log which tables a copy includes, and what their staged rows lack. It sends nothing.
@@ -104,6 +105,7 @@ func (p *copyPlanner) findExcluded(ctx context.Context, endLSN pg.LSN, selected 
 			excluded[name] = true
 		}
 		selected.incompleteTable, selected.departures = filter.GetIncompleteTable(), filter.GetHeldDepartures()
+		selected.intersectedTables = filter.ListIntersectedTables()
 	}
 	return nil
 }
