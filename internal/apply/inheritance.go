@@ -23,10 +23,10 @@ func (e tableDetacher) removeInheritance(change *schema.TableChange, child *ddl.
 	delete(e.schema.inheritance, oid)
 	for _, link := range change.Inheritance {
 		if link.State != schema.LinkRemoved {
-			if slices.ContainsFunc(earlierLinks, func(earlier schema.Inheritance) bool {
-				return earlier.ParentOID == link.ParentOID && earlier.State == schema.LinkAdded
-			}) {
-				link.State = schema.LinkAdded
+			for _, earlier := range earlierLinks {
+				if earlier.ParentOID == link.ParentOID && (earlier.State == schema.LinkAdded || link.State == schema.LinkKept) {
+					link.State = earlier.State
+				}
 			}
 			e.schema.inheritance[oid] = append(e.schema.inheritance[oid], link)
 			continue
@@ -76,6 +76,10 @@ func (e partitionEditor) addInheritance(changed *changedTable, link schema.Inher
 		return err
 	}
 	isExpected := child.Ownership.State == store.ObjectCreated || parent.HasChildren || changed.change.Rows == schema.RowsKept
+	// The applier has created the child from the change log of release 0.2.0 or earlier, and so without its parent.
+	if link.State == schema.LinkDiscovered && child.Ownership.State == store.ObjectCreated && parent.PartitionStrategy == 0 {
+		link.State = schema.LinkAdded
+	}
 	switch {
 	case link.State != schema.LinkAdded || !isExpected:
 		return nil

@@ -25,7 +25,7 @@ func (d *changeDescriber) compareInheritance(previous, target *Table) []schema.I
 		return target.listInheritance(d.slice.findTarget, schema.LinkAdded)
 	}
 	if definition := previous.members[previous.Table.OID].Definition; definition == nil || definition.IsVersion2 {
-		return target.listInheritance(d.slice.findTarget, schema.LinkKept)
+		return target.listInheritance(d.slice.findTarget, schema.LinkDiscovered)
 	}
 	links := previous.listInheritance(d.slice.findTarget, schema.LinkRemoved)
 	for _, link := range target.listInheritance(d.slice.findTarget, schema.LinkAdded) {

@@ -58,6 +58,7 @@ const (
 	LinkKept LinkState = iota
 	LinkAdded
 	LinkRemoved
+	LinkDiscovered // it was added at an unknown time, because the table's earlier definition had no links
 )
 
 // FormatCollation returns datlocprovider, followed by the locale by which that provider sorts.
