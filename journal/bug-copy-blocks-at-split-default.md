@@ -11,3 +11,5 @@
 **Test.** `testbed/compat/testdata/partition_retention.txt`.
 
 **Cost.** Beside a default partition, a copy deletes the rows that the subscriber has inserted into an accepted partition, as `TRUNCATE` already did.
+
+That cost was a silent loss, and a [later fix](bug-copy-empties-accepted-partition.md) replaced this one.

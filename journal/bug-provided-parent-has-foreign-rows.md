@@ -13,3 +13,5 @@ were. An independent review, by a model, showed that the copy then deleted a loc
 **Test.** A scenario in `testbed/compat/testdata/partition_stalls.txt`.
 
 **Cost.** None.
+
+A [later fix](bug-switch-to-root-refuses-leaves.md) keeps the stop only for rows without proof.

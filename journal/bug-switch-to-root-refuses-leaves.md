@@ -1,12 +1,17 @@
-# Turning on publish_via_partition_root stops at a tree that the operator has created (open)
+# Turning on publish_via_partition_root stopped at a tree that the operator had created
 
 **Found by** an independent test of partition trees, by a model.
 
-**Symptom.** The copy stops with "it is not empty on the subscriber", although the subscription has written every row. The printed `resync --table` resumes it.
+**Symptom.** The copy stopped with "it is not empty on the subscriber", although the subscription had written every row.
 
-**Cause.** A parent counts as replicated only if the applier has created it (`tableHistorySQL`).
+**Cause.** A parent counted as replicated only if the applier had created it.
 
-**Attempt.** Counting it also if every leaf is a fully published table of the slice passed the script, kept subscriber-only values, and still stopped at a local partition.
-It was not kept, because two scenarios require this stop: "partition root is switched on and off" and "parent that the operator has provided becomes a published root with a filter".
+**Fix.** The copy proceeds if only replicated, fully published leaves have rows, and each row's key is in the copy or was
+[released by the publisher](bug-copy-empties-accepted-partition.md) during the pause. A row that a new filter excludes has no such proof, and still stops it.
 
-**Test.** `testbed/bugs/trees/switch_to_root_refuses_replicated_leaves.sh`, which is expected to fail.
+**Failed attempt.** The condition on the leaves alone let the copy [delete a local row](bug-provided-parent-has-foreign-rows.md).
+
+**Cost.** One more scan of the table and two passes over the paused log, in that copy.
+
+**Test.** `testbed/bugs/trees/switch_to_root_refuses_replicated_leaves.sh` and `testbed/compat/testdata/released_keys.txt`. The scenario
+"partition root is switched on and off" required the stop without a local row. It now has one, and also checks that the row remains.

@@ -8,6 +8,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -107,6 +108,15 @@ func (e tableClaimer) requireUnwrittenMembers(change *schema.TableChange, root *
 			return err
 		} else if hasRows {
 			return copier.NewRetirementGuard(e.store.ID, member.OID, root.Name).Failure
+		}
+		if root.IsReplicated || root.Ownership.State != store.ObjectProvided {
+			continue
+		}
+		if names, err := rowRemover(e).listFilledLocalColumns(change, member, "true"); err != nil {
+			return err
+		} else if names != nil {
+			return failure.New(failure.CodeCopyRequired, "keys of %s may have changed outside the slice, so its rows may not keep the values of the subscriber-only columns %s; "+
+				"a requested copy pairs the rows by their present keys", member.Name, ddl.JoinIdentifiers(names)).WithTable(root.Name)
 		}
 	}
 	return err

@@ -252,6 +252,7 @@ func (l *loader) groupBySnapshot(snapshots []protocol.CopySnapshot, stored map[s
 			if table := l.finished[name]; table != nil {
 				staged.PlanLSN = table.planLSN
 				staged.ReadLSN = table.readLSN
+				staged.NeedsReleasedKeys = table.needsReleasedKeys
 				for _, index := range table.trackedColumns {
 					staged.TrackedColumns = append(staged.TrackedColumns, []byte(table.source.Columns[index].Name))
 				}

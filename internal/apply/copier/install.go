@@ -142,7 +142,8 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 			return "", err
 		}
 	}
-	guard, err := r.policy.selectGuard(ctx, conn, destination, history, table.plan.IsFullyPublished)
+	table.releasedKeys = nil
+	guard, err := r.selectCopyGuard(ctx, conn, table, destination)
 	if err != nil {
 		return "", err
 	}
@@ -191,6 +192,12 @@ func parseDefinition(plan *protocol.TablePlan) *schema.Definition {
 // GetKeyChangeSQL returns the statement that applies a change to the subscriber's table before GetInstallSQL, or "".
 func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change entry.KeyChange) string {
 	isForced := r.policy.IsRequested(change.Table)
+	if table := r.tables[index]; table.needsReleasedKeys && change.Kind != entry.KeyReused {
+		table.releasedKeys = table.releasedKeys.AppendOldKey(destination, change)
+	}
+	if change.Kind == entry.KeyReleased {
+		return ""
+	}
 	r.tables[index].hasKeyChanges = true
 	switch isSuccessor := r.tables[index].isSuccessor; {
 	case isSuccessor && change.Kind == entry.KeyRecreated:
@@ -251,7 +258,7 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 		statements = slices.Insert(statements, 0, check)
 	}
 	if len(table.localPartitions) > 0 {
-		statements = slices.Insert(statements, 0, target.NewCopyGenerator(destination).GetLocalRowCheckSQL(rows, table.localPartitions))
+		statements = slices.Insert(statements, 0, target.NewCopyGenerator(destination).GetLocalRowCheckSQL(rows, table.localPartitions, table.releasedKeys, r.newLocalRowError(table, destination)))
 	}
 	var merge strings.Builder
 	for _, sql := range statements {

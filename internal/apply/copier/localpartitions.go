@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -59,12 +60,69 @@ func ExcludeLocalPartitions(ctx context.Context, conn *pgx.Conn, id store.ID, ro
 	return err
 }
 
+// requestReleasedKeys decides whether the conditions of listLocalPartitions may select replicated rows. The Copy entry must then
+// tell which of those the publisher has deleted while the stream was paused.
+func (l *loader) requestReleasedKeys(ctx context.Context, table *stagedTable) error {
+	if !l.tracksKeys() || l.Policy.IsRequested(table.source.Name) {
+		return nil
+	}
+	changes, err := entry.ParseSchemaChange(table.plan.Definition)
+	if err != nil || !slices.ContainsFunc(changes, func(change schema.TableChange) bool { return change.IsPartitioned }) {
+		return err
+	}
+	var root pg.OID
+	if err = l.Conn.QueryRow(ctx, "SELECT coalesce(pg_catalog.to_regclass($1)::oid, 0)", table.source.Name.Quote()).Scan(&root); root == 0 {
+		return err
+	}
+	leaves, err := l.Policy.StoreID.ListLeaves(ctx, l.Conn, root)
+	if len(leaves) == 0 {
+		return err
+	}
+	history, err := l.Policy.StoreID.ReadTableHistory(ctx, l.Conn, root)
+	published := newPublishedPartitions(table.source.Name, changes, "")
+	table.needsReleasedKeys = !history.IsReplicated ||
+		published.hasDefault && slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return !leaf.IsRecorded && !published.hasName[leaf.TableName] })
+	if table.needsReleasedKeys && table.trackedColumns == nil {
+		table.trackedColumns = target.ListTrackedColumns(table.source, parseDefinition(table.plan), nil)
+	}
+	return err
+}
+
+// replacesLeaves reports whether an operator's table has been only the parent of replicated tables, and now receives their rows.
+func (r *Result) replacesLeaves(table *stagedTable, destination *target.Table) bool {
+	return r.tracksKeys && !r.policy.IsRequested(table.source.Name) && !table.history.IsReplicated && table.history.PublisherOID == table.source.OID &&
+		!table.history.IsRetired && table.plan.IsFullyPublished && target.NewCopyGenerator(destination).IsPartitioned()
+}
+
+// selectCopyGuard is Policy.selectGuard. For replacesLeaves it accepts the rows of those leaves, because listLocalPartitions then requires proof for each.
+func (r *Result) selectCopyGuard(ctx context.Context, conn *pgx.Conn, table *stagedTable, destination *target.Table) (*Guard, error) {
+	history, replacesLeaves := table.history, r.replacesLeaves(table, destination)
+	history.IsReplicated = history.IsReplicated || replacesLeaves
+	guard, err := r.policy.selectGuard(ctx, conn, destination, history, table.plan.IsFullyPublished)
+	if guard == nil && replacesLeaves {
+		guard = &Guard{Condition: r.policy.StoreID.GetForeignLeafSQL(destination.OID), Failure: r.policy.newForeignRowsError(table.source.Name)}
+	}
+	return guard, err
+}
+
+// newLocalRowError reports that the copy would delete a row that listLocalPartitions selects.
+func (r *Result) newLocalRowError(table *stagedTable, destination *target.Table) *failure.Error {
+	if r.replacesLeaves(table, destination) {
+		return failure.New(failure.CodeForeignRows, "its partitions have rows that the publisher's slice lacks, which may be the subscriber's own").WithTable(table.source.Name)
+	}
+	return failure.New(failure.CodeCopyRequired, "a partition that only the subscriber has contains rows that the publisher lacks; "+
+		"detach that partition until the copy has committed, or request a copy, which deletes those rows").WithTable(table.source.Name)
+}
+
 // listLocalPartitions returns a condition for each partition of destination that only the subscriber has. It selects the
-// rows of the alias t that the subscription cannot have written there: all of a partition that is not accepted,
-// and those for which the publisher has no partition. A requested copy may replace them, and so has no such condition.
+// rows of the alias t that may be the subscriber's own: all of a partition that is not accepted,
+// and those outside all of the publisher's explicit bounds. A requested copy may replace them, and so has no such condition.
 func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table *stagedTable, destination *target.Table) (conditions []string, err error) {
 	if r.policy.IsRequested(table.source.Name) || !target.NewCopyGenerator(destination).IsPartitioned() {
 		return nil, nil
+	}
+	if r.replacesLeaves(table, destination) {
+		return []string{"true"}, nil
 	}
 	changes, err := entry.ParseSchemaChange(table.plan.Definition)
 	if err != nil {
@@ -73,7 +131,7 @@ func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table 
 	published := newPublishedPartitions(table.source.Name, changes, "t.")
 	leaves, err := r.policy.StoreID.ListLeaves(ctx, conn, destination.OID)
 	// A returning table may have the rows of partitions that were removed meanwhile, and a filtered one those of partitions outside the slice.
-	followsRanges := !table.history.IsRetired && !table.isSuccessor && !table.plan.HasRowFilter && !published.hasDefault && published.containsAny(leaves)
+	followsRanges := !table.history.IsRetired && !table.isSuccessor && !table.plan.HasRowFilter && published.containsAny(leaves)
 	for _, leaf := range leaves {
 		if published.hasName[leaf.TableName] {
 			continue

@@ -59,9 +59,11 @@ type stagedTable struct {
 	hasKeyChanges bool
 	// hasEntryChanges reports that a Copy entry may have committed changes to the staging table.
 	hasEntryChanges bool
+	releasedKeys    target.KeyList // those that the current Copy entry has reported
 	// See protocol.StagedTable.
-	planLSN, readLSN pg.LSN
-	trackedColumns   []int // indexes into source.Columns
+	needsReleasedKeys bool
+	planLSN, readLSN  pg.LSN
+	trackedColumns    []int // indexes into source.Columns
 }
 
 // isStoredAs reports whether stored, which may be nil, has exactly what a finished table has committed.
@@ -196,6 +198,7 @@ func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, sto
 	for index := 0; err == nil && index < len(unfinished); index++ {
 		if err = l.inspectTable(ctx, unfinished[index], destinations); err == nil {
 			l.takeStaging(unfinished[index], stored)
+			err = l.requestReleasedKeys(ctx, unfinished[index])
 		}
 	}
 	if err == nil {

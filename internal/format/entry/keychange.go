@@ -23,6 +23,8 @@ const (
 	KeyReused
 	// KeyRecreated means that the table was created under its present name, so no row is one of an earlier table of that name.
 	KeyRecreated
+	// KeyReleased is a KeyDeleted whose key no later row has, so that the merge can delete the row.
+	KeyReleased
 )
 
 // KeyChange states that a transaction whose rows a copy replaces has separated rows from their keys.

@@ -55,6 +55,8 @@ type trackedTable struct {
 	definition  *schema.Definition // may be nil
 	columnNames [][]byte
 	storedNames []string // those of columnNames that existed at the stream's position
+	// needsReleasedKeys is as in protocol.StagedTable.
+	needsReleasedKeys bool
 	// unboundedRemovalLSN is that of the first entry that truncates or removes a partition whose rows no condition selects, or 0.
 	unboundedRemovalLSN pg.LSN
 	isUnknown           bool // see entry.KeyUnknown
@@ -126,10 +128,10 @@ type keyTracker struct {
 }
 
 func newKeyTracker(selected *selection, allStaged []protocol.StagedTables) *keyTracker {
-	columnNames := map[schema.TableName][][]byte{}
+	stagedTables := map[schema.TableName]protocol.StagedTable{}
 	for _, staged := range allStaged {
 		for _, table := range staged.Tables {
-			columnNames[table.ToSchema()] = table.TrackedColumns
+			stagedTables[table.ToSchema()] = table
 		}
 	}
 	tracker := &keyTracker{
@@ -137,8 +139,10 @@ func newKeyTracker(selected *selection, allStaged []protocol.StagedTables) *keyT
 	}
 	for index := range selected.targets {
 		target := &selected.targets[index]
-		if names := columnNames[target.Table.Name]; len(names) > 0 {
-			tracker.tables[target.Table.Name] = &trackedTable{target: target, definition: selected.state.Relations.Get(target.Table.OID).Definition, columnNames: names}
+		if staged := stagedTables[target.Table.Name]; len(staged.TrackedColumns) > 0 {
+			tracker.tables[target.Table.Name] = &trackedTable{
+				target: target, definition: selected.state.Relations.Get(target.Table.OID).Definition, columnNames: staged.TrackedColumns, needsReleasedKeys: staged.NeedsReleasedKeys,
+			}
 		}
 	}
 	return tracker
@@ -254,7 +258,11 @@ func (t *keyTracker) observeRow(kind entry.MessageKind, row entry.Row) error {
 		}
 		hash := t.hashOldKey(&change)
 		if t.deletedKeys.addHash(hash); !t.reusedKeys.mayContainHash(hash) {
-			return nil
+			if !table.needsReleasedKeys || t.isRejected || !isComplete {
+				return nil
+			}
+			change.Kind = entry.KeyReleased
+			return t.visit(change)
 		}
 		change.Kind = entry.KeyDeleted
 	}
