@@ -229,7 +229,8 @@ func (w *partWriter) describeStatement(err error) string {
 
 func (w *entryWriter) addRemedy(err error) error {
 	if statement, isKnown := w.findStatement(err); isKnown {
-		return w.addKeyRemedy(statement.Table, w.addIndexRemedy(statement.Table, addDomainRemedy(statement.Table, statement.Table.AddRemedy(err))))
+		err = w.addKeyRemedy(statement.Table, w.addIndexRemedy(statement.Table, addDomainRemedy(statement.Table, statement.Table.AddRemedy(err))))
+		return w.addRangeRemedy(statement, err)
 	}
 	return err
 }

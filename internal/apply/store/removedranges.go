@@ -1,0 +1,43 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+)
+
+// RemovedPartition is a retired partition that is still attached beside a default partition.
+type RemovedPartition struct {
+	NameSQL, DetachSQL string
+	ColumnsSQL         string // the list of the columns that an INSERT can set
+}
+
+// removedPartitionSQL selects the RemovedPartition inhrelid, for the subscription $1.
+const removedPartitionSQL = `SELECT inhrelid::regclass::text, format('ALTER TABLE %s DETACH PARTITION %s', inhparent::regclass, inhrelid::regclass),
+		(SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = inhrelid AND attnum > 0 AND NOT attisdropped AND attgenerated = '')
+	FROM (SELECT * FROM pg_inherits JOIN pg_partitioned_table ON partrelid = inhparent WHERE inhparent = ANY (ARRAY(SELECT pg_partition_ancestors(to_regclass($2))))
+		AND partdefid NOT IN (0, inhrelid) AND (pgfanout.get_ownership($1, inhrelid)).state = 'retired' OFFSET 0) removed WHERE `
+
+// FindRemovedAncestor returns the RemovedPartition below root that is the table sqlName or one of its ancestors, or nil.
+func (s *Store) FindRemovedAncestor(ctx context.Context, sqlName string, root pg.OID) (*RemovedPartition, error) {
+	return s.findRemovedPartition(ctx, `inhrelid IN (SELECT pg_partition_ancestors(to_regclass($2))) AND $3::oid IN (SELECT pg_partition_ancestors(inhparent))
+		ORDER BY (SELECT count(*) FROM pg_partition_ancestors(inhrelid))`, sqlName, root)
+}
+
+// FindRemovedSibling returns the RemovedPartition whose bound keeps the row of the query rowSQL out of the table sqlName, or nil.
+func (s *Store) FindRemovedSibling(ctx context.Context, sqlName, rowSQL string) (*RemovedPartition, error) {
+	return s.findRemovedPartition(ctx, `partdefid IN (SELECT pg_partition_ancestors(to_regclass($2)))
+		AND pgfanout.has_matching_rows(to_regclass($2), format('SELECT FROM (%s) rejected WHERE %s', $3::text, pg_get_partition_constraintdef(inhrelid)))`, sqlName, rowSQL)
+}
+
+func (s *Store) findRemovedPartition(ctx context.Context, condition, sqlName string, argument any) (*RemovedPartition, error) {
+	rows, _ := s.Conn.Query(ctx, removedPartitionSQL+condition, s.ID, sqlName, argument) // CollectOneRow returns the error
+	partition, err := pgx.CollectOneRow(rows, pgx.RowToAddrOfStructByPos[RemovedPartition])
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil, nil
+	}
+	return partition, err
+}
