@@ -115,8 +115,8 @@ func (e tableClaimer) requireUnwrittenMembers(change *schema.TableChange, root *
 		if names, err := rowRemover(e).listFilledLocalColumns(change, member, "true"); err != nil {
 			return err
 		} else if names != nil {
-			return failure.New(failure.CodeCopyRequired, "keys of %s may have changed outside the slice, so its rows may not keep the values of the subscriber-only columns %s; "+
-				"a requested copy pairs the rows by their present keys", member.Name, ddl.JoinIdentifiers(names)).WithTable(root.Name)
+			return failure.New(failure.CodeForeignRows, "it is not empty on the subscriber, and keys of %s may have changed outside the slice, "+
+				"so a copy could give the values of the subscriber-only columns %s to other rows", member.Name, ddl.JoinIdentifiers(names)).WithTable(root.Name)
 		}
 	}
 	return err

@@ -108,7 +108,7 @@ func (r *Result) selectCopyGuard(ctx context.Context, conn *pgx.Conn, table *sta
 // newLocalRowError reports that the copy would delete a row that listLocalPartitions selects.
 func (r *Result) newLocalRowError(table *stagedTable, destination *target.Table) *failure.Error {
 	if r.replacesLeaves(table, destination) {
-		return failure.New(failure.CodeForeignRows, "its partitions have rows that the publisher's slice lacks, which may be the subscriber's own").WithTable(table.source.Name)
+		return failure.New(failure.CodeForeignRows, "it is not empty on the subscriber, and has rows that the publisher's slice lacks").WithTable(table.source.Name)
 	}
 	return failure.New(failure.CodeCopyRequired, "a partition that only the subscriber has contains rows that the publisher lacks; "+
 		"detach that partition until the copy has committed, or request a copy, which deletes those rows").WithTable(table.source.Name)
