@@ -42,9 +42,12 @@ that includes an exchange of names, and an enum inside an array. A composite typ
 
 A `resync` stages rows with the subscriber's types, so the repair SQL changes staged values. They are read again because the type then lacks a label; that test ignored nested enums, and no longer does.
 
-**Limit.** A type has no record until its first copy or schema change after the upgrade. An enum then stops only if it lacks an earlier label, and the applier has created it or it has no other labels.
+**Regression.** An independent test of schema changes, by a model, found false stops for an enum that the publisher had created again (`definitions/resync_stops_at_recreated_enum`),
+and for labels that both sides had added. Only the recorded labels of the same type are now compared, and a guess for an owner's type without a record was removed.
+
+**Limit.** A type has no record until its first copy or schema change after the upgrade. An enum then stops only if it lacks an earlier label, and the applier has created it.
 A field that was retired before the upgrade still stops a copy that has missed `ADD ATTRIBUTE`.
 
-**Test.** Both scripts, and four scenarios in `missed_definitions.txt`. The one that expected the stop beside a retired field now deletes the record first.
+**Test.** Both scripts, and five scenarios in `missed_definitions.txt`. The one that expected the stop beside a retired field now deletes the record first.
 
 **Cost.** A new table of the store, a row for each version of a type, and one more read of the catalog in a copy with user-defined types.

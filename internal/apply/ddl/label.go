@@ -126,16 +126,16 @@ func (c *Catalog) findReusedLabel(change *schema.TableChange, hasEarlierVersion 
 			continue
 		}
 		recorded := existing.getSourceNames(t)
-		// Earlier releases recorded no order. A missing label then indicates a reuse, unless it may be there under a former name.
-		hasFormerName := existing.Ownership.State != store.ObjectCreated &&
-			slices.ContainsFunc(existing.Labels, func(label string) bool { return !slices.Contains(labels, label) })
+		// Earlier releases recorded no order, so only a type that the applier has created is known to have had the publisher's.
+		isUnrecordedCreation := existing.Record.Source.OID == 0 && existing.Ownership.State == store.ObjectCreated
 		isVisited, lacksLabel := map[string]bool{}, false
 		for _, label := range t.Labels { // in order of creation
-			isVisited[label.Name], lacksLabel = true, lacksLabel || !slices.Contains(existing.Labels, label.Name)
+			isVisited[label.Name] = recorded == nil || slices.Contains(recorded, label.Name)
+			lacksLabel = lacksLabel || !slices.Contains(existing.Labels, label.Name)
 			if hasSameLabelOrder(slices.DeleteFunc(slices.Clone(labels), func(name string) bool { return !isVisited[name] }), existing.Labels) {
 				continue
 			}
-			if recorded == nil && lacksLabel && !hasFormerName || recorded != nil && hasSameLabelOrder(existing.Labels, recorded) {
+			if isUnrecordedCreation && lacksLabel || recorded != nil && hasSameLabelOrder(existing.Labels, recorded) {
 				return existing, label
 			}
 			break // the subscriber has an order of its own

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Promise: K9, T2: after a resync, an enum that had the publisher's order still has it, or the subscription stops.
 # Trigger: a label is renamed, its name is added again, and resync skips both. CONTROL=1 lets the applier create the type.
-#   VARIANT=upgrade starts under 0.3.0, which records no order, and gives the subscriber a label of its own.
+#   VARIANT=upgrade starts under 0.3.0, which records no order.
 # Expected: ORDER BY has the publisher's result, or the subscription stops.
 # Actual: the label keeps its former position.
 # Cause: findReusedLabel (internal/apply/ddl/label.go) cannot know that a type of the subscriber's owner had the publisher's order.
@@ -11,10 +11,7 @@ SCHEMA_SQL="CREATE TYPE state AS ENUM ('new', 'done'); CREATE TABLE item (id int
 set_up_publisher "$SCHEMA_SQL" "INSERT INTO item VALUES (1, 'done')" "CREATE PUBLICATION p FOR TABLE item"
 is_control || set_up_subscriber "$SCHEMA_SQL"
 current_binary=$PGFANOUT
-if [ "${VARIANT:-}" = upgrade ]; then
-  PGFANOUT=${PGFANOUT_0_3_0:?}
-  is_control || set_up_subscriber "ALTER TYPE state ADD VALUE 'own'"
-fi
+[ "${VARIANT:-}" != upgrade ] || PGFANOUT=${PGFANOUT_0_3_0:?}
 start_replication
 stop_applier
 [ "$PGFANOUT" = "$current_binary" ] || { stop_relay; PGFANOUT=$current_binary; start_relay; start_applier; require_subscriber; stop_applier; }
