@@ -77,21 +77,22 @@ func Close(conn interface{ Close(context.Context) error }) {
 
 // The SQLSTATE codes that pgfanout distinguishes.
 const (
-	CodeFeatureNotSupported   = "0A000"
-	CodeInvalidParameterValue = "22023"
-	CodeNotNullViolation      = "23502"
-	CodeCheckViolation        = "23514"
-	CodeInvalidAuthorization  = "28000"
-	CodeInsufficientPrivilege = "42501"
-	CodeSyntaxError           = "42601"
-	CodeUndefinedObject       = "42704"
-	CodeUndefinedColumn       = "42703"
-	CodeUndefinedTable        = "42P01"
-	CodeOutOfMemory           = "53200"
-	CodeTooManyConnections    = "53300"
-	CodeLockNotAvailable      = "55P03"
-	CodeCannotConnectNow      = "57P03" // the server is starting or shutting down
-	CodeUndefinedFile         = "58P01" // a WAL segment was removed
+	CodeFeatureNotSupported     = "0A000"
+	CodeInvalidParameterValue   = "22023"
+	CodeUntranslatableCharacter = "22P05"
+	CodeNotNullViolation        = "23502"
+	CodeCheckViolation          = "23514"
+	CodeInvalidAuthorization    = "28000"
+	CodeInsufficientPrivilege   = "42501"
+	CodeSyntaxError             = "42601"
+	CodeUndefinedObject         = "42704"
+	CodeUndefinedColumn         = "42703"
+	CodeUndefinedTable          = "42P01"
+	CodeOutOfMemory             = "53200"
+	CodeTooManyConnections      = "53300"
+	CodeLockNotAvailable        = "55P03"
+	CodeCannotConnectNow        = "57P03" // the server is starting or shutting down
+	CodeUndefinedFile           = "58P01" // a WAL segment was removed
 )
 
 // GetErrorCode returns the SQLSTATE of a server's error, or "" for any other error.

@@ -24,6 +24,7 @@ type catalog struct {
 	sequences    map[string]*sequence // all
 	domains      map[string]*domain
 	enums        map[string]*enum
+	userTypes    map[string]*userType
 	partTypes    map[string][]string     // of each container
 	collations   map[string]*requirement // the nondeterministic ones, by requirement name
 	isSuperuser  map[string]bool         // has every role
@@ -205,7 +206,7 @@ func queryFlags(ctx context.Context, reader *catalogReader, sql string) map[stri
 func readCatalog(ctx context.Context, conn *pgx.Conn) (*catalog, error) {
 	c := &catalog{
 		tables: map[string]*table{}, sequences: map[string]*sequence{}, domains: map[string]*domain{},
-		enums: map[string]*enum{}, collations: map[string]*requirement{}, partTypes: map[string][]string{},
+		enums: map[string]*enum{}, userTypes: map[string]*userType{}, collations: map[string]*requirement{}, partTypes: map[string][]string{},
 	}
 	reader := &catalogReader{conn: conn}
 	reader.err = conn.QueryRow(ctx, "SELECT current_setting('server_version_num')::int / 10000, quote_ident(current_user)").Scan(&c.version, &c.role)
@@ -218,6 +219,9 @@ func readCatalog(ctx context.Context, conn *pgx.Conn) (*catalog, error) {
 	c.readDomains(ctx, reader)
 	for _, found := range queryRows[enum](ctx, reader, enumsSQL) {
 		c.enums[found.Name] = found
+	}
+	for _, found := range queryRows[userType](ctx, reader, userTypesSQL) {
+		c.userTypes[found.Name] = found
 	}
 	for _, found := range queryRows[container](ctx, reader, containersSQL) {
 		c.partTypes[found.Name] = found.PartTypes

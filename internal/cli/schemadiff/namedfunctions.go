@@ -26,20 +26,21 @@ var (
 
 // routine is a function or procedure outside pg_catalog.
 type routine struct {
-	OID       pg.OID
-	Name      string // unquoted
-	Namespace string
-	// OverloadsBuiltIn is set for an extension's function with the name of a built-in one, which an unqualified call is taken to denote.
-	OverloadsBuiltIn bool
+	OID                           pg.OID
+	Name                          string // unquoted
+	Namespace                     string
+	ArgumentTypes                 []string
+	HasBuiltInName, IsInExtension bool
 }
 
-const routinesSQL = `SELECT oid, proname::text, pronamespace::regnamespace::text,
-		EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND pronamespace = 'pg_catalog'::regnamespace)
-			AND EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e')
+const routinesSQL = `SELECT oid, proname::text, pronamespace::regnamespace::text, ARRAY(SELECT format_type(unnest(proargtypes), NULL)),
+		EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND pronamespace = 'pg_catalog'::regnamespace),
+		EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e')
 	FROM pg_proc p WHERE pronamespace` + userNamespaceCondition + ` ORDER BY oid`
 
 // callResolver finds what the bodies of functions call.
 type callResolver struct {
+	*comparison
 	reader       *catalogReader
 	routines     map[string][]*routine     // by name
 	calls        map[string][][]string     // the matches of callPattern, by requirement name
@@ -48,7 +49,7 @@ type callResolver struct {
 
 // readNamedFunctions extends the requirements of the publisher's compared tables and domains by what their functions call, at any depth.
 func (c *comparison) readNamedFunctions(ctx context.Context, publisher *pgx.Conn) error {
-	r := callResolver{reader: &catalogReader{conn: publisher}, routines: map[string][]*routine{}, calls: map[string][][]string{}, requirements: map[pg.OID][]*requirement{}}
+	r := callResolver{comparison: c, reader: &catalogReader{conn: publisher}, routines: map[string][]*routine{}, calls: map[string][][]string{}, requirements: map[pg.OID][]*requirement{}}
 	for _, found := range queryRows[routine](ctx, r.reader, routinesSQL) {
 		r.routines[found.Name] = append(r.routines[found.Name], found)
 	}
@@ -82,22 +83,28 @@ func (r *callResolver) appendCallees(ctx context.Context, requirements []*requir
 	return requirements
 }
 
-// listCallees returns every overload of a name, and includes the calls in strings, which EXECUTE may run.
+// listCallees includes the calls in strings, which EXECUTE may run. It returns every overload of a name, except those for a type that the
+// subscriber will lack. The name of a built-in function denotes none in an extension or an unlikely schema.
 func (r *callResolver) listCallees(caller *requirement, userNamespace string) (callees []*routine) {
 	calls, isParsed := r.calls[caller.Name]
 	if !isParsed {
 		if body := bodyPattern.FindStringSubmatch(caller.SQL); body != nil {
-			calls = callPattern.FindAllStringSubmatch(commentPattern.ReplaceAllString(body[1], "$1"), -1)
+			calls = callPattern.FindAllStringSubmatch(commentPattern.ReplaceAllString(body[1], "$1 "), -1)
 		}
 		r.calls[caller.Name] = calls
 	}
 	for _, call := range calls {
 		namespace, name := call[1], parseIdentifier(call[2])
-		for _, callee := range selectByNamespace(r.routines[name], namespace, caller.listLikelyNamespaces(userNamespace)) {
-			if namespace != "" || !callee.OverloadsBuiltIn {
-				callees = append(callees, callee)
-			}
+		likelyNamespaces := caller.listLikelyNamespaces(userNamespace)
+		candidates := selectByNamespace(r.routines[name], namespace, likelyNamespaces)
+		mayBeBuiltIn := namespace == "" && len(candidates) > 0 && candidates[0].HasBuiltInName
+		likely := slices.DeleteFunc(slices.Clone(candidates), func(callee *routine) bool {
+			return mayBeBuiltIn && (callee.IsInExtension || !containsNamespace(likelyNamespaces, callee.Namespace)) || r.findUncreatableType(callee.ArgumentTypes) != ""
+		})
+		if len(likely) == 0 && !mayBeBuiltIn {
+			likely = candidates
 		}
+		callees = append(callees, likely...)
 	}
 	return callees
 }

@@ -51,16 +51,19 @@ func (s *sequence) getNamespace() string { return s.Namespace }
 // search_path, so they are those in likelyNamespaces, or all if there are none.
 func selectByNamespace[Object interface{ getNamespace() string }](candidates []Object, namespace string, likelyNamespaces []string) []Object {
 	selected := slices.DeleteFunc(slices.Clone(candidates), func(candidate Object) bool {
-		isOwn := func(name string) bool { return parseIdentifier(name) == parseIdentifier(candidate.getNamespace()) }
 		if namespace != "" {
-			return !isOwn(namespace)
+			return !containsNamespace([]string{namespace}, candidate.getNamespace())
 		}
-		return !slices.ContainsFunc(likelyNamespaces, isOwn)
+		return !containsNamespace(likelyNamespaces, candidate.getNamespace())
 	})
 	if len(selected) == 0 && namespace == "" {
 		return candidates
 	}
 	return selected
+}
+
+func containsNamespace(namespaces []string, expected string) bool {
+	return slices.ContainsFunc(namespaces, func(name string) bool { return parseIdentifier(name) == parseIdentifier(expected) })
 }
 
 // parseIdentifier folds only ASCII letters, as the server does in a multibyte encoding.

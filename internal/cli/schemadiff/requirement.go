@@ -3,6 +3,7 @@ package schemadiff
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"pgfanout/internal/base/pg"
 )
@@ -18,6 +19,7 @@ type requirement struct {
 	Owner                    string
 	IsDefiner, HasSearchPath bool
 	Executors                []string // the roles with the privilege EXECUTE
+	Signature                []string // the types of its arguments and its result
 
 	isNamed bool // a function's body needs it; see namedfunctions.go
 }
@@ -41,14 +43,16 @@ const requirementsSQL = `WITH RECURSIVE used (table_oid, user_name, class, id, d
 		coalesce(extnamespace, pronamespace, other.namespace)::regnamespace::text,
 		CASE WHEN extname IS NULL THEN coalesce(rtrim(pg_get_functiondef(p.oid), E'\n'), other.definition)
 			ELSE format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace) END,
-		coalesce(proowner::regrole::text, ''), coalesce(prosecdef, false), coalesce(proconfig::text ~ '[{,]"?search_path=', false), executors
+		coalesce(proowner::regrole::text, ''), coalesce(prosecdef, false), coalesce(proconfig::text ~ '[{,]"?search_path=', false), executors,
+		signature
 	FROM used LEFT JOIN LATERAL (SELECT refobjid, deptype FROM pg_depend WHERE classid = class AND objid = id OFFSET 0) member ON deptype = 'e'
 	LEFT JOIN pg_extension e ON e.oid = member.refobjid
 	LEFT JOIN pg_proc p ON p.oid = id AND class = 'pg_proc'::regclass AND extname IS NULL AND prokind <> 'a'
 	LEFT JOIN (` + otherObjectsSQL + `) other (class_oid, oid, name, namespace, definition) ON other.class_oid = class AND other.oid = id
 	CROSS JOIN LATERAL (SELECT ARRAY(SELECT DISTINCT ` + granteeSQL + ` FROM aclexplode(nullif(coalesce(proacl, acldefault('f', proowner)), '{}')) ORDER BY 1)) acl (executors)
+	CROSS JOIN LATERAL (SELECT ARRAY(SELECT format_type(type, NULL) FROM unnest(coalesce(proallargtypes, proargtypes::oid[]) || prorettype) type WHERE type IS NOT NULL)) types (signature)
 	WHERE depth > 0 AND NOT is_cycle AND (extname IS NOT NULL OR p.oid IS NOT NULL OR other.oid IS NOT NULL)
-	GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9 ORDER BY max(depth) DESC, 3`
+	GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 ORDER BY max(depth) DESC, 3`
 
 // otherObjectsSQL has the text search objects and the users' operators. The server cannot print their definitions.
 const otherObjectsSQL = `SELECT tableoid, oid, 'text search dictionary ' || oid::regdictionary, dictnamespace,
@@ -91,6 +95,11 @@ func (c *comparison) addRequirement(required *requirement) {
 		return
 	}
 	c.subscriber.requirements[required.Name] = true
+	if name := c.findUncreatableType(required.Signature); name != "" {
+		c.addDifference(true, required.Name+" is missing, and needs the type "+name+"; create that, and run the command again")
+		return
+	}
+	c.requireSignatureTypes(required.Signature)
 	c.requireNamespace(required.Namespace)
 	statements := []string{"SET check_function_bodies = off", required.SQL}
 	if required.Owner != "" {
@@ -98,6 +107,14 @@ func (c *comparison) addRequirement(required *requirement) {
 		statements = formatTransaction(append(statements, c.formatFunctionPrivileges(required)...))
 	}
 	c.addDifference(required.isNamed, required.Name+" is missing", statements...)
+}
+
+// formatRoutine returns the name of a function or procedure as in ALTER and GRANT.
+func (r *requirement) formatRoutine() string {
+	if strings.HasPrefix(r.SQL, "CREATE OR REPLACE PROCEDURE") {
+		return "procedure" + strings.TrimPrefix(r.Name, "function")
+	}
+	return r.Name
 }
 
 func formatTransaction(statements []string) []string {
@@ -108,20 +125,20 @@ func formatTransaction(statements []string) []string {
 // That of a superuser stays with the role that runs them.
 func (c *comparison) formatFunctionPrivileges(function *requirement) (statements []string) {
 	if !slices.Contains(function.Executors, "PUBLIC") {
-		statements = append(statements, "REVOKE ALL ON "+function.Name+" FROM PUBLIC")
+		statements = append(statements, "REVOKE ALL ON "+function.formatRoutine()+" FROM PUBLIC")
 		for _, role := range function.Executors {
 			if !c.publisher.isSuperuser[role] {
 				c.requireRole(role, false)
-				statements = append(statements, fmt.Sprintf("GRANT EXECUTE ON %s TO %s", function.Name, role))
+				statements = append(statements, fmt.Sprintf("GRANT EXECUTE ON %s TO %s", function.formatRoutine(), role))
 			}
 		}
 		if role := c.subscriber.role; !c.subscriber.isSuperuser[role] {
-			statements = append(statements, fmt.Sprintf("GRANT EXECUTE ON %s TO %s", function.Name, role))
+			statements = append(statements, fmt.Sprintf("GRANT EXECUTE ON %s TO %s", function.formatRoutine(), role))
 		}
 	}
 	if !c.publisher.isSuperuser[function.Owner] {
 		c.requireRole(function.Owner, false)
-		statements = append(statements, fmt.Sprintf("ALTER %s OWNER TO %s", function.Name, function.Owner))
+		statements = append(statements, fmt.Sprintf("ALTER %s OWNER TO %s", function.formatRoutine(), function.Owner))
 	}
 	return statements
 }
@@ -154,12 +171,12 @@ func (c *comparison) confineEvaluation(expected *table, partName, statement stri
 			continue
 		}
 		if !function.IsDefiner && !c.publisher.isSuperuser[function.Owner] {
-			before = append(before, "ALTER "+function.Name+" SECURITY DEFINER")
-			after = append(after, "ALTER "+function.Name+" SECURITY INVOKER")
+			before = append(before, "ALTER "+function.formatRoutine()+" SECURITY DEFINER")
+			after = append(after, "ALTER "+function.formatRoutine()+" SECURITY INVOKER")
 		}
 		if !function.HasSearchPath {
-			before = append(before, "ALTER "+function.Name+" SET search_path FROM CURRENT")
-			after = append(after, "ALTER "+function.Name+" RESET search_path")
+			before = append(before, "ALTER "+function.formatRoutine()+" SET search_path FROM CURRENT")
+			after = append(after, "ALTER "+function.formatRoutine()+" RESET search_path")
 		}
 	}
 	if len(before) == 0 {

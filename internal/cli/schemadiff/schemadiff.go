@@ -88,7 +88,7 @@ func Compare(ctx context.Context, publisher *published.Publisher, subscriber *pg
 	if err != nil {
 		return nil, err
 	}
-	c := &comparison{isComplete: map[string]bool{}, sequenceNames: map[string]string{}, isAltered: map[string]bool{}, isFunctionCreated: map[string]bool{}}
+	c := &comparison{sequenceNames: map[string]string{}, isAltered: map[string]bool{}, isFunctionCreated: map[string]bool{}}
 	parents, err := publisher.DescribeParents(subscription, targets)
 	if err != nil {
 		return nil, err
@@ -106,7 +106,12 @@ func Compare(ctx context.Context, publisher *published.Publisher, subscriber *pg
 	setEncoding := func(encoding string) error {
 		return cmp.Or(sqlconn.SetEncoding(ctx, publisher.Conn, encoding), sqlconn.SetEncoding(ctx, subscriber, encoding))
 	}
-	if err := cmp.Or(setEncoding(catalogEncoding), c.readCatalogs(ctx, publisher.Conn, subscriber, targets), setEncoding(publisherEncoding)); err != nil {
+	err = cmp.Or(setEncoding(catalogEncoding), c.readCatalogs(ctx, publisher.Conn, subscriber, targets), setEncoding(publisherEncoding))
+	if catalogEncoding != publisherEncoding && sqlconn.HasErrorCode(err, sqlconn.CodeUntranslatableCharacter) { // the publisher has a byte that Unicode lacks
+		catalogEncoding = publisherEncoding
+		err = c.readCatalogs(ctx, publisher.Conn, subscriber, targets)
+	}
+	if err != nil {
 		return nil, err
 	}
 	c.compareTables()
@@ -144,10 +149,13 @@ func (c *comparison) readCatalogs(ctx context.Context, publisher, subscriber *pg
 	if err := cmp.Or(c.subscriber.readParts(ctx, subscriber, names), c.readOtherPartitions(ctx, subscriber)); err != nil {
 		return fmt.Errorf(subscriberFormat, err)
 	}
-	if err := cmp.Or(c.publisher.readParts(ctx, publisher, names), c.readNamedFunctions(ctx, publisher), c.readLastValues(ctx, publisher)); err != nil {
+	if err := cmp.Or(c.publisher.readParts(ctx, publisher, names), c.readLastValues(ctx, publisher)); err != nil {
 		return fmt.Errorf(publisherFormat, err)
 	}
 	c.removeUnpublishedColumns(byOID)
+	if err := c.readNamedFunctions(ctx, publisher); err != nil {
+		return fmt.Errorf(publisherFormat, err)
+	}
 	return nil
 }
 
@@ -176,6 +184,7 @@ func (c *comparison) selectTables(targets map[pg.OID]*publication.Table) {
 	all := slices.SortedFunc(maps.Values(c.publisher.tables), func(left, right *table) int {
 		return cmp.Or(cmp.Compare(c.publisher.computeDepth(right), c.publisher.computeDepth(left)), cmp.Compare(left.Name, right.Name))
 	})
+	c.tables, c.isComplete = nil, map[string]bool{}
 	partitions := map[string][]*table{}
 	for _, candidate := range all {
 		if candidate.Bound != "" {

@@ -35,7 +35,7 @@ const containersSQL = `SELECT format_type(container, NULL), array_agg(format_typ
 const collationsSQL = `SELECT 0::oid, '', 'collation ' || oid::regcollation, collnamespace::regnamespace::text,
 		format('CREATE COLLATION %s (provider = icu, deterministic = false, locale = %L%s)', oid::regcollation,
 			coalesce(fields ->> 'colllocale', fields ->> 'colliculocale'), ', rules = ' || quote_literal(fields ->> 'collicurules')),
-		'', false, false, '{}'::text[]
+		'', false, false, '{}'::text[], '{}'::text[]
 	FROM pg_collation c, to_jsonb(c) fields WHERE NOT collisdeterministic`
 
 var (
