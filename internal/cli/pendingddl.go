@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
@@ -79,6 +80,27 @@ func hasRenamedColumn(before, after *schema.Table) bool {
 	return false
 }
 
+// hasNewColumn reports whether after has a column that its earlier version lacks.
+func hasNewColumn(before, after *schema.Table) bool {
+	return slices.ContainsFunc(after.Columns, func(column schema.Column) bool { return before.FindColumnByNumber(column.Number) < 0 })
+}
+
+// hasChangedSibling reports whether a partition of parent in earlier may have rows within the bound of a later one: it is the default
+// partition, or has lost its bound in later.
+func hasChangedSibling(earlier, later *schema.State, parent pg.OID) bool {
+	for oid, sibling := range earlier.Relations.All() {
+		if sibling.Parent != parent {
+			continue
+		}
+		current := later.Relations.Get(oid)
+		if sibling.Definition == nil || strings.Contains(sibling.Definition.PartitionBound, ":is_default true") ||
+			current.Parent != parent || current.Definition.PartitionBound != sibling.Definition.PartitionBound {
+			return true
+		}
+	}
+	return false
+}
+
 // findRestriction describes why after, a result of listRelations, may reject the changes of its earlier version before, or returns "".
 func findRestriction(before, after schema.Relation) string {
 	earlier, later := before.Definition, after.Definition
@@ -99,18 +121,30 @@ func findRestriction(before, after schema.Relation) string {
 			return "has got NOT NULL for column " + column.Name
 		}
 	}
+	for _, column := range later.GeneratedColumns {
+		if !slices.ContainsFunc(earlier.GeneratedColumns, func(other schema.GeneratedColumn) bool {
+			return other.Number == column.Number && !other.HasNewExpression(column)
+		}) {
+			return "has got an expression for column " + column.Name
+		}
+	}
 	isUnpublished := func(number int16) bool {
 		return number > 0 && after.Table.FindColumnByNumber(number) < 0 &&
 			!slices.ContainsFunc(later.GeneratedColumns, func(column schema.GeneratedColumn) bool { return column.Number == number })
 	}
 	for _, index := range later.Indexes {
-		wasValid := slices.ContainsFunc(earlier.Indexes, func(other schema.Index) bool { return other.OID == index.OID && !other.Has(schema.IndexInvalid) })
+		wasValid := slices.ContainsFunc(earlier.Indexes, func(other schema.Index) bool { // REINDEX CONCURRENTLY changes its OID
+			return slices.Equal(other.Columns, index.Columns) && other.Properties|schema.IndexIdentity == index.Properties|schema.IndexIdentity
+		})
 		if index.Has(schema.IndexUnique) && !index.Has(schema.IndexInvalid) && !wasValid && !slices.ContainsFunc(index.Columns, isUnpublished) {
 			return "has got the unique index " + index.Name
 		}
 	}
 	for _, constraint := range later.Constraints {
-		existed := slices.ContainsFunc(earlier.Constraints, func(other schema.Constraint) bool { return other.OID == constraint.OID })
+		existed := slices.ContainsFunc(earlier.Constraints, func(other schema.Constraint) bool {
+			return other.OID == constraint.OID || other.Kind == schema.ConstraintUniqueIndex && other.Name == constraint.Name &&
+				other.ExpressionDigest == constraint.ExpressionDigest && other.ConstantsDigest == constraint.ConstantsDigest
+		})
 		if constraint.Kind != schema.ConstraintOtherIndex && !existed && !slices.ContainsFunc(constraint.Columns, isUnpublished) {
 			return "has got a constraint"
 		}

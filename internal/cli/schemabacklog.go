@@ -147,10 +147,10 @@ func (b schemaBacklog) requireSameNames(ctx context.Context, applied *appliedSch
 	return nil
 }
 
-var errAllTablesFound = errors.New("the first version of every table is known")
+var errAllTablesFound = errors.New("the first version of every table and column is known")
 
 // requireNoRestriction fails if the publisher's definition of a table may reject the rows of the backlog. It compares
-// that with the definition at the subscriber's position, or at the table's later creation.
+// that with the definition at the subscriber's position, or at the later creation of the table or a column.
 func (b schemaBacklog) requireNoRestriction(ctx context.Context, applied *appliedSchema) error {
 	if applied == nil || applied.backlog == (relayset.LogRange{}) {
 		return nil
@@ -160,6 +160,11 @@ func (b schemaBacklog) requireNoRestriction(ctx context.Context, applied *applie
 		return err
 	}
 	unchecked := current.listRelations(false)
+	for _, after := range unchecked {
+		if _, exists := applied.state.Relations.Find(after.Table.OID); !exists && after.Parent != 0 && hasChangedSibling(applied.state, current.state, after.Parent) {
+			return newPendingDDLError(current.state, fmt.Sprintf("table %s may have taken the range of another partition", after.Table.Name))
+		}
+	}
 	var lastState *schema.State
 	checkState := func(state *schema.State) error {
 		if state == lastState {
@@ -171,6 +176,12 @@ func (b schemaBacklog) requireNoRestriction(ctx context.Context, applied *applie
 				absent = append(absent, after)
 			} else if restriction := findRestriction(before, after); restriction != "" {
 				return newPendingDDLError(state, fmt.Sprintf("table %s %s", after.Table.Name, restriction))
+			} else if hasNewColumn(before.Table, after.Table) {
+				// The applier would add it with the publisher's values, whereas the script's default would fill the earlier rows.
+				if b.subscription.SchemaChanges != config.SchemaChangesNone {
+					return newPendingDDLError(state, fmt.Sprintf("table %s has got a column", after.Table.Name))
+				}
+				absent = append(absent, after)
 			}
 		}
 		if lastState, unchecked = state, absent; len(unchecked) == 0 {
