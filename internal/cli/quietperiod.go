@@ -16,9 +16,10 @@ import (
 const (
 	minQuietPeriod = 3 * time.Second
 	maxQuietPeriod = 30 * time.Second
-	// pauseHistoryTime and pauseHistoryBytes, of WAL, limit the commits before the last one whose pauses count.
-	pauseHistoryTime  = time.Minute
-	pauseHistoryBytes = 64 << 20
+	// pauseHistoryTime limits the commits before the last one whose pauses count.
+	pauseHistoryTime = time.Minute
+	// historyStepBytes is the distance in WAL by which the search for them moves back.
+	historyStepBytes = 64 << 20
 )
 
 // waitForQuietPeriod returns when the slice's last transaction is as old as the quiet period, by the publisher's clock.
@@ -45,20 +46,31 @@ func (p *promotion) waitForQuietPeriod(ctx context.Context, released *release) e
 	return task.Sleep(ctx, period-time.Since(startTime))
 }
 
-// readCommitTimes returns the times of the slice's last commits up to position, as far as a relay retains them and the
-// credential may read them.
+// readCommitTimes returns the times of the slice's last commits up to position, as far as a relay retains them, the
+// credential may read them, and that takes at most minQuietPeriod.
 func (p *promotion) readCommitTimes(ctx context.Context, position pg.Position) (times []time.Time) {
 	relays, latest, err := p.waitForLatestRelay(ctx)
 	if err != nil {
 		return nil // checkLaterTransactions reports it
 	}
-	selected := relayset.LogRange{StartLSN: max(latest.Relay.FloorLSN, position.LSN-min(position.LSN, pauseHistoryBytes)), EndLSN: position.LSN}
-	_, _ = relays.ReadCommits(ctx, p.subscription.Publications, selected, nil, func(header *entry.Header) error {
-		if commitTime := header.Time.ToTime(); position.Anchor.Time.ToTime().Sub(commitTime) <= pauseHistoryTime {
-			times = append(times, commitTime)
+	ctx, cancel := context.WithTimeout(ctx, minQuietPeriod)
+	defer cancel()
+	selected := relayset.LogRange{StartLSN: position.LSN}
+	for isComplete := false; err == nil && !isComplete && selected.StartLSN > latest.Relay.FloorLSN; {
+		selected = relayset.LogRange{StartLSN: max(latest.Relay.FloorLSN, selected.StartLSN-min(selected.StartLSN, historyStepBytes)), EndLSN: selected.StartLSN}
+		var earlierTimes []time.Time
+		_, err = relays.ReadCommits(ctx, p.subscription.Publications, selected, nil, func(header *entry.Header) error {
+			if commitTime := header.Time.ToTime(); position.Anchor.Time.ToTime().Sub(commitTime) <= pauseHistoryTime {
+				earlierTimes = append(earlierTimes, commitTime)
+			} else {
+				isComplete = true
+			}
+			return nil
+		})
+		if err == nil { // the unread rest of a step would seem a pause
+			times = append(earlierTimes, times...)
 		}
-		return nil
-	})
+	}
 	return times
 }
 
