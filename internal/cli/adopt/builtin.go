@@ -266,7 +266,11 @@ func (a *adopter) stopSource(ctx context.Context, source *builtin.Subscription) 
 	if err != nil {
 		return nil, err
 	}
-	return planned, a.requireSubscribed(ctx, source, planned.tables) // one may have been published since the command began
+	// A table may have been published since the command began. A change of one that the subscriber lacks would have stopped the worker.
+	return planned, a.requireSubscribed(ctx, source, slices.DeleteFunc(slices.Clone(planned.tables), func(name schema.TableName) bool {
+		_, _, err := published.FindSubscriberTable(ctx, a.Store.Conn, name)
+		return errors.Is(err, published.ErrNoTable)
+	}))
 }
 
 // restoreSource opens a new connection, because a cancellation closes the one in use.

@@ -105,8 +105,12 @@ func (s *session) newComparison(ctx context.Context, target *publication.Table, 
 	isConverted := func(index int) bool {
 		return c.publisherSide.columns[index].BaseType != c.subscriberSide.columns[index].BaseType
 	}
+	// A tsvector that was received in another encoding's order keeps the padding of that, and so may not equal its own text.
+	mayBeReordered := func(index int) bool {
+		return c.publisherSide.sortedTexts[index] != "" && datum.ContainsType(c.table.Columns[index].Type, datum.TsvectorOID)
+	}
 	c.publisherSide.canCompareKeyValues = c.publisherSide.hasKey() && !slices.ContainsFunc(c.publisherSide.keyIndexes, isConverted) &&
-		!slices.ContainsFunc(c.publisherSide.keyIndexes, c.hasInexactText)
+		!slices.ContainsFunc(c.publisherSide.keyIndexes, c.hasInexactText) && !slices.ContainsFunc(c.publisherSide.keyIndexes, mayBeReordered)
 	c.subscriberSide.canCompareKeyValues = c.publisherSide.canCompareKeyValues
 	return c, nil
 }

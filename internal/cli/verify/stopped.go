@@ -185,7 +185,9 @@ func (b *backlog) addTables(ctx context.Context) (results []*Result) {
 			b.skipTable(target.Table.Name, b.publisher.DecodeText(err.Error()))
 			if errors.Is(err, published.ErrNoTable) {
 				states, err := readStates()
-				result.IsCreatedLater = err == nil && states.Start.Relations.Get(target.Table.OID).Table == nil
+				result.IsCreatedLater = err == nil && !slices.ContainsFunc(append(target.GetSourceOIDs(), target.Table.OID), func(oid pg.OID) bool {
+					return states.Start.Relations.Get(oid).Table != nil
+				})
 			}
 		} else {
 			table.comparison = created
