@@ -6,7 +6,7 @@
 
 **Cause.** The writers counted as stopped after 3 s without a commit, although the change log showed that they had paused for longer before.
 
-**Fix.** `promote` reads the slice's commits in the minute before the last one, from at most 64 MiB of WAL, and requires twice the second longest pause without a commit:
+**Fix.** `promote` reads the slice's commits in the minute before the last one, for at most 3 s, and requires twice the second longest pause without a commit:
 at least 3 s, and at most 30 s or `--timeout`. Its answer says that later commits do not arrive.
 
 **Limit.** No finite wait tells a stopped writer from one that pauses for longer. A writer without such a history, as one whose pauses other writers have filled,
@@ -18,3 +18,6 @@ and applications use it. The longest pause: one late statement of the operator w
 **Test.** `cutover/promote_ignores_periodic_writer.sh`.
 
 **Cost.** The promotion of a rarely written slice takes up to 27 s longer.
+
+**Faults of the first fix,** found by an independent test, by a model. It read only 64 MiB of WAL, which other tables can fill in seconds
+(`switchover/promote_ignores_periodic_writer_of_busy_publisher.sh`). It now moves back in such steps.

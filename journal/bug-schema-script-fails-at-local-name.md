@@ -13,3 +13,6 @@ The test also showed that the script omitted a type which only a generated colum
 **Test.** `encodings/schema_script_fails_at_local_name.sh`.
 
 **Cost.** Four more statements for each comparison.
+
+**Faults of the first fix,** found by an independent test, by a model. It failed at a byte in the publisher's catalog that has no Unicode equivalent
+(`switchover/promote_fails_at_unconvertible_publisher_text.sh`). It then reads both catalogs in the publisher's encoding again.

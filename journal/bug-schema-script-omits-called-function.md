@@ -14,3 +14,7 @@ and `USAGE` on their schemas, also if the subscriber already has the caller.
 **Test.** `procedures/promote_omits_sequence_of_function.sh` with the variant `nested`, and `the script creates what the body of a function calls` in `testbed/compat/testdata/schema_script.txt`.
 
 **Cost.** Every overload of a name counts, and so does a call in a string. Computed names, and the tables, types and operators of a body, remain unknown.
+
+**Faults of the first fix,** found by an independent test, by a model. The script failed at a procedure, and at a missing type in the signature of any overload
+(`switchover/schema_script_fails_at_called_routine.sh`, `switchover/schema_script_fails_at_uncalled_overload.sh`). It now creates the enums, domains and composite types of a signature, omits an overload
+for any other missing type, and reports without SQL a function that it cannot create.
