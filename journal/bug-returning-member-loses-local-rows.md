@@ -8,6 +8,9 @@
 
 **Fix.** That parent's change lists the members that leave the slice, and the applier retires them. A root that enters the slice stops at later rows of its retired members, and otherwise claims them.
 
+**Regression.** The first version retired no root above an unpublished parent, even if the subscriber's is an ordinary table. An independent test of this fix, by a model, showed that its
+copy then deleted local rows, as it always had for a direct parent (`definitions/returning_root_loses_local_rows`). Both are now retired unless they have tables of the slice below them.
+
 **Cost.** As for any retired table, a rewrite or a restore in between also needs `resync --table`.
 
 **Test.** `testbed/bugs/closing/returning_member_loses_local_rows.sh` and `testbed/compat/testdata/unpublished_ancestors.txt`.

@@ -83,6 +83,9 @@ func (e partitionEditor) applyParentChange(parent *parentTable) error {
 	if table == nil {
 		return err
 	}
+	if isRetired, err := tableClaimer(e).retireFormerRoot(parent, table); isRetired || err != nil {
+		return err
+	}
 	// No stream has named the former partitions of a parent that is new, returns to the slice, or is copied anew.
 	isHistoryUnknown := change.Parent.IsNew || table.Ownership.State == store.ObjectRetired || e.getSettings().Generation == 0
 	if isOwned, err := e.claimParent(parent, table); !isOwned {

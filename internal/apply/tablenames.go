@@ -105,7 +105,11 @@ func (e tableNamer) retireTables() error {
 			return err
 		}
 		if e.schema.parents[change.GetTableOID()] == nil && e.schema.isAboveUnpublishedParent(change.GetTableOID()) {
-			continue // the subscription goes on writing rows of it
+			if isWritten, err := tableClaimer(e).hasListedDescendant(table); err != nil {
+				return err
+			} else if isWritten {
+				continue
+			}
 		}
 		if err := tableClaimer(e).retireDepartedTable(table, change); err != nil {
 			return err

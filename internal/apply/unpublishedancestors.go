@@ -2,6 +2,7 @@ package apply
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/apply/ddl"
@@ -45,6 +46,27 @@ func (s *schemaState) isAboveUnpublishedParent(oid pg.OID) bool {
 		}
 	}
 	return false
+}
+
+// hasListedDescendant reports whether a parent lists one of the tables below the subscriber's table.
+func (e tableClaimer) hasListedDescendant(table *ddl.Table) (bool, error) {
+	descendants, err := e.readDescendants(table.OID)
+	return slices.ContainsFunc(slices.Collect(maps.Keys(descendants)), e.schema.isListedPartition), err
+}
+
+// retireFormerRoot retires table if it has received the rows of a parent that is now unpublished, and cannot have the partitions that stay in the slice.
+func (e tableClaimer) retireFormerRoot(parent *parentTable, table *ddl.Table) (isRetired bool, err error) {
+	oid := parent.change.GetTableOID()
+	if parent.change.Parent.IsPublished || !table.IsReplicated || !table.Follows(oid) || slices.ContainsFunc(parent.partitions, table.HasKeyOf) {
+		return false, nil
+	}
+	if isWritten, err := e.hasListedDescendant(table); isWritten || err != nil {
+		return false, err
+	}
+	if err = e.retireDepartedMembers(parent.change.Parent, table); err != nil {
+		return false, err
+	}
+	return true, e.recordOwnership(table, store.ObjectRetired, oid)
 }
 
 // hasPublisherAncestors reports whether member, whose rows have arrived through an ancestor, can be the table of change: no record of it or of
