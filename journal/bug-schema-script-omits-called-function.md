@@ -18,3 +18,5 @@ and `USAGE` on their schemas, also if the subscriber already has the caller.
 **Faults of the first fix,** found by an independent test, by a model. The script failed at a procedure, and at a missing type in the signature of any overload
 (`switchover/schema_script_fails_at_called_routine.sh`, `switchover/schema_script_fails_at_uncalled_overload.sh`). It now creates the enums, domains and composite types of a signature, omits an overload
 for any other missing type, and reports without SQL a function that it cannot create.
+Building an index also reset the `search_path` of a callee that the subscriber had (`switchover/schema_script_alters_subscriber_function.sh`), and preceded the grant on a callee's schema
+(`switchover/schema_script_builds_index_before_schema_grant.sh`). The script now alters only the callees that it creates, and grants first.

@@ -54,6 +54,28 @@ func (c *comparison) compareGrants() {
 	}
 }
 
+// grantCalleeSchemas adds early those of the publisher's grants with which the owners of a part's functions resolve their calls.
+func (c *comparison) grantCalleeSchemas(expectedTable *table, partName string) {
+	isOwner, hasCallee := map[string]bool{"PUBLIC": true}, map[string]bool{}
+	for _, required := range expectedTable.requirements {
+		if required.User == partName {
+			isOwner[required.Owner] = true
+			hasCallee[required.Namespace] = hasCallee[required.Namespace] || required.isNamed && c.subscriber.namespaces[required.Namespace]
+		}
+	}
+	if len(hasCallee) == 0 {
+		return
+	}
+	for _, expected := range c.publisher.grants {
+		if expected.Kind != "SCHEMA" || !isOwner[expected.Role] || !c.isGrantCompared(expected, hasCallee) || slices.Contains(c.subscriber.grants, expected) {
+			continue
+		}
+		c.requireRole(expected.Role, false)
+		c.addDifference(false, fmt.Sprintf("role %s cannot call the functions of schema %s", expected.Role, expected.Object),
+			fmt.Sprintf("GRANT USAGE ON SCHEMA %s TO %s", expected.Object, expected.Role))
+	}
+}
+
 func (c *comparison) requireRole(role string, affectsWrites bool) {
 	if _, exists := c.subscriber.isSuperuser[role]; !exists {
 		c.subscriber.isSuperuser[role] = false

@@ -158,16 +158,17 @@ func (c *comparison) compareOwner(expected, actual *table) {
 
 // confineEvaluation makes statement, which evaluates a part of the table for every row, run each function with
 // its owner's role and the default search_path. It alters only the functions that the script's role is known to own.
-// It first creates what their bodies call.
+// It first creates what their bodies call, and leaves a callee that the subscriber has unchanged.
 func (c *comparison) confineEvaluation(expected *table, partName, statement string) []string {
 	for _, required := range expected.requirements {
 		if required.User == partName {
 			c.addRequirement(required)
 		}
 	}
+	c.grantCalleeSchemas(expected, partName)
 	var before, after []string
 	for _, function := range expected.listFunctions(partName) {
-		if !c.isFunctionCreated[function.Name] && !c.subscriber.isSuperuser[c.subscriber.role] {
+		if !c.isFunctionCreated[function.Name] && (function.isNamed || !c.subscriber.isSuperuser[c.subscriber.role]) {
 			continue
 		}
 		if !function.IsDefiner && !c.publisher.isSuperuser[function.Owner] {
