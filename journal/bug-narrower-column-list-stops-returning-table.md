@@ -16,3 +16,6 @@ the publisher's values, because the copy refuses later rows. Those stay with the
 **Test.** `columns/narrower_column_list_stops_returning_table`, and two scenarios in `returning_tables.txt`.
 
 **Cost.** A new table of the store with a row for each departure, and an optional field of the protocol.
+
+**Open.** An independent test of schema changes, by a model, shows the first limit (`definitions/narrower_column_list_moves_unlisted_values`); 0.3.0 has it too. The log lacks the changes
+outside the slice, so an updated row cannot be told from a reused key. A stop is the bug above, and NULL in every changed row would discard values after each plain UPDATE.
