@@ -32,6 +32,7 @@ const stepTimeout = time.Minute
 //	repair                                           runs on the subscriber the SQL that the status of a stop has
 //	role NAME                                        selects the relay's role on the publisher
 //	start                                            starts the daemons that are not running
+//	start_relay                                      starts the relay, and waits until it decodes
 //	restore_dump                                     runs the publisher's pg_dump --schema-only on the subscriber
 //	kill relay|applier
 //	pgfanout ARGUMENT...                             runs a command
@@ -133,6 +134,9 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 	case "start":
 		topology.RequireNoError(s.t, s.top.Relays[0].Start())
 		return subscriber.Applier.Start()
+	case "start_relay":
+		topology.RequireNoError(s.t, s.top.Relays[0].Start())
+		return s.top.WaitUntilDecoded(ctx)
 	case "restore_dump":
 		dump, err := s.top.Publisher.Server.RunProgram(ctx, "pg_dump", "--schema-only", "--exclude-schema=pgfanout", s.top.Publisher.GetDSN())
 		if err != nil {
