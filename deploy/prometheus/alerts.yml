@@ -1,11 +1,15 @@
 # Alert rules for pgfanout. Scrape the metrics_address of every relay and applier with job="pgfanout".
 # Each relay reports every slot, but only one receives an applier's reports, so the rules aggregate
-# over relays. With several publishers, add the label that distinguishes them to each "by".
+# over relays. With several publishers, add the label that distinguishes them to each "by" and "on".
 groups:
   - name: pgfanout
     rules:
+      # A relay that receives no WAL keeps its last view of the slots, so it is ignored while another streams.
+      - record: pgfanout:outdated_relay
+        expr: pgfanout_relay_state{state="streaming"} == 0 and on () max by () (pgfanout_relay_state{state="streaming"}) == 1
+
       - alert: PgfanoutSlotLost
-        expr: max by (subscription) (pgfanout_slot_state{state="lost"}) == 1
+        expr: max by (subscription) (pgfanout_slot_state{state="lost"} unless on (instance) pgfanout:outdated_relay) == 1
         labels: {severity: critical}
         annotations:
           summary: "Subscription {{ $labels.subscription }} has lost its slot"
@@ -21,8 +25,9 @@ groups:
 
       - alert: PgfanoutSlotNearMaxSlotLag
         expr: |
-          min by (subscription) (pgfanout_slot_remaining_lag_bytes / ignoring (subscription) group_left () pgfanout_relay_max_slot_lag_bytes) < 0.25
-          unless on (subscription) pgfanout_slot_state{state="lost"} == 1
+          min by (subscription) (pgfanout_slot_remaining_lag_bytes / ignoring (subscription) group_left () pgfanout_relay_max_slot_lag_bytes
+            unless on (instance) pgfanout:outdated_relay) < 0.25
+          unless on (subscription) (pgfanout_slot_state{state="lost"} == 1 unless on (instance) pgfanout:outdated_relay)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -31,16 +36,17 @@ groups:
 
       - alert: PgfanoutSlotNearMaxLogSize
         expr: |
-          max by (subscription) (pgfanout_slot_remaining_log_bytes / ignoring (subscription) group_left () pgfanout_relay_max_log_size_bytes) < 0.25
-          unless on (subscription) pgfanout_slot_state{state="lost"} == 1
+          max by (subscription) (pgfanout_slot_remaining_log_bytes / ignoring (subscription) group_left () pgfanout_relay_max_log_size_bytes
+            unless on (instance) pgfanout:outdated_relay) < 0.25
+          unless on (subscription) (pgfanout_slot_state{state="lost"} == 1 unless on (instance) pgfanout:outdated_relay)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Subscription {{ $labels.subscription }} retains over 75% of max_log_size on every relay"
+          summary: "Subscription {{ $labels.subscription }} retains over 75% of max_log_size on every streaming relay"
           description: "Restore its progress, or enlarge the relays' volumes and raise max_log_size."
 
       - alert: PgfanoutSubscriptionDisconnected
-        expr: min by (subscription) (pgfanout_slot_state{state="disconnected"}) == 1
+        expr: min by (subscription) (pgfanout_slot_state{state="disconnected"} unless on (instance) pgfanout:outdated_relay) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -50,7 +56,7 @@ groups:
       - alert: PgfanoutSubscriptionLagging
         expr: |
           pgfanout_apply_last_entry_age_seconds > 60
-          and on (subscription) min by (subscription) (pgfanout_slot_lag_bytes) > 0
+          and on (subscription) min by (subscription) (pgfanout_slot_lag_bytes unless on (instance) pgfanout:outdated_relay) > 0
           and on (subscription) pgfanout_apply_state{state=~"streaming|copying"} == 1
         for: 5m
         labels: {severity: warning}

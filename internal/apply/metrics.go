@@ -11,6 +11,7 @@ import (
 // registerMetrics registers metrics that are computed from the progress at each scrape.
 func registerMetrics(registry prometheus.Registerer, p *statusTracker) error {
 	labels := prometheus.Labels{"subscription": p.subscription}
+	startTime := time.Now()
 	return registry.Register(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		report := p.getReport()
 		if p.isRelayStalled.Load() && (report.State == protocol.StateStreaming || report.State == protocol.StateCopying) {
@@ -30,6 +31,8 @@ func registerMetrics(registry prometheus.Registerer, p *statusTracker) error {
 		var lag, preparedAge float64
 		if !report.AppliedTime.IsZero() {
 			lag = time.Since(report.AppliedTime).Seconds()
+		} else if report.AppliedLSN != 0 { // an earlier process has applied the last entry
+			lag = time.Since(startTime).Seconds()
 		}
 		if len(report.OldestPrepared) > 0 {
 			preparedAge = time.Since(report.OldestPrepared[0].PreparedAt).Seconds()
