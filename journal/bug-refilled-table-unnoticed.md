@@ -17,8 +17,8 @@ would stop at `pg_repack`, which inserts all rows again.
 
 **Cost.** A table without updates and deletes that is set `UNLOGGED` and `LOGGED` between two checks now needs `accept_table`.
 
-**Open.** A `TRUNCATE` that new rows and a rewrite follow between two checks leaves the same files and rows as a local `DELETE` and that rewrite
-(`truncate_then_refill_and_rewrite_goes_unnoticed`). In a table that has updates or deletes and no index, so do new rows and `ANALYZE`. Only `verify` finds those.
+**Fixed later** by [a comparison with the publisher](bug-truncate-before-rewrite-unnoticed.md). A `TRUNCATE` that new rows and a rewrite follow between two checks leaves the same files and rows as a local `DELETE` and that rewrite
+(`truncate_then_refill_and_rewrite_goes_unnoticed`). In a table that has updates or deletes and no index, so do new rows and `ANALYZE`.
 
 **Further attempt,** in plain SQL on PostgreSQL 18. `n_tup_ins - n_ins_since_vacuum` grows at a `VACUUM` or `TRUNCATE`, and survives a rewrite: it went from 0 to 1,000
 when another session inserted the new row. It stayed 0 when the truncating session did so at once, as the script does, so it was not built.

@@ -18,9 +18,11 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
@@ -68,7 +70,7 @@ func (a *applier) runSession(ctx context.Context) error {
 	a.needsNextRelay = a.needsNextRelay || s.hasRelayFailed.Load()
 	err = s.recordStop(context.Cause(group.ctx))
 	// A small pool has no connections for a copy beside the stream.
-	if settings := &s.attempt.settings; errors.Is(err, sqlconn.ErrPoolExhausted) && settings.NeedsCopy() && !settings.IsHeld() && s.sequencer != nil {
+	if settings := &s.attempt.settings; failure.HasCode(err, failure.CodeConnectionPool) && settings.NeedsCopy() && !settings.IsHeld() && s.sequencer != nil {
 		a.copy.phase = copyPausing
 		a.copy.pausingTable = settings.CopyTables[0].Table
 		if s.attempt.phase != copyPausing {
@@ -334,6 +336,7 @@ func (s *session) startCopyStep(loader *stagingLoader) error {
 func (s *session) startMonitor(connector *connector, tables *tableCache) func(*order.Batch) {
 	cleanups := make(chan order.Cleanup, 16)
 	s.group.startTask((&monitor{connector: connector, progress: s.progress, files: &s.files, tables: tables, cleanups: cleanups, restarts: &s.restarts}).runChecks)
+	s.group.startTask(rewriteVerifier{connector: connector, files: &s.files, failures: task.NewFailureLog(s.logger, "compare a rewritten table with the publisher")}.runVerifications)
 	s.group.startTask(func() error { return s.subscriberTimeline.watchPromotions(s.group.ctx, s.progress) })
 	return func(batch *order.Batch) {
 		s.progress.applyBatch(batch)
