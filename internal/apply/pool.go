@@ -84,15 +84,10 @@ func isConnectionRefused(err error) bool {
 
 func convertPoolError(err error) error {
 	if errors.Is(err, sqlconn.ErrPoolExhausted) {
-		return poolError{failure.New(failure.CodeConnectionPool, "connect to the subscriber: %v", sqlconn.ErrPoolExhausted)}
+		return failure.New(failure.CodeConnectionPool, "connect to the subscriber: %v", sqlconn.ErrPoolExhausted)
 	}
 	if errors.Is(err, sqlconn.ErrSharedBackend) {
 		return failure.New(failure.CodeConnectionPool, "the subscriber's %v", sqlconn.ErrSharedBackend)
 	}
 	return err
 }
-
-// poolError is a failure whose cause is sqlconn.ErrPoolExhausted.
-type poolError struct{ error }
-
-func (e poolError) Unwrap() []error { return []error{e.error, sqlconn.ErrPoolExhausted} }
