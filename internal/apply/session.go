@@ -21,8 +21,8 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/schema"
 	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
