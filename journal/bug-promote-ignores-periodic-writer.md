@@ -21,3 +21,4 @@ and applications use it. The longest pause: one late statement of the operator w
 
 **Faults of the first fix,** found by an independent test, by a model. It read only 64 MiB of WAL, which other tables can fill in seconds
 (`switchover/promote_ignores_periodic_writer_of_busy_publisher.sh`). It now moves back in such steps.
+It also waited with the applier fenced, after it had read the sequences (`cutover/promote_waits_after_its_checks.sh`). All but the last 3 s now precede the fence.

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
@@ -202,7 +203,7 @@ func (p *promotion) waitForLatestRelay(ctx context.Context) (relays *relayset.Se
 // the time of all others.
 func (p *promotion) checkWriters(ctx context.Context, released *release) error {
 	if p.publisher != nil {
-		if err := p.waitForQuietPeriod(ctx, released); err != nil {
+		if err := p.waitForQuietPeriod(ctx, released.State, 0); err != nil {
 			return err
 		}
 		if err := p.checkOpenTransactions(ctx); err != nil {
@@ -214,22 +215,22 @@ func (p *promotion) checkWriters(ctx context.Context, released *release) error {
 			return fmt.Errorf("the publisher has committed prepared transaction %q after the subscriber's position; stop its writers", transaction.GID)
 		}
 	}
-	return p.checkLaterTransactions(ctx, released)
+	return p.checkLaterTransactions(ctx, released.State)
 }
 
 // checkLaterTransactions refuses a transaction of the slice after the subscriber's position.
-func (p *promotion) checkLaterTransactions(ctx context.Context, released *release) error {
+func (p *promotion) checkLaterTransactions(ctx context.Context, state *order.State) error {
 	relays, latest, err := p.waitForLatestRelay(ctx)
 	if err != nil {
 		return err
 	}
 	// A relay admits a position only if the slice has no transaction between that and its anchor.
-	position := released.State.Position
+	position := state.Position
 	end := pg.Position{SystemID: position.SystemID, Timeline: latest.Relay.Timeline, LSN: latest.Relay.EndLSN, Anchor: position.GetAnchor()}
-	if err = relays.CheckPosition(ctx, p.subscription.Name, released.State.Generation, position); err != nil {
+	if err = relays.CheckPosition(ctx, p.subscription.Name, state.Generation, position); err != nil {
 		return fmt.Errorf("no relay confirms the subscriber's position %s: %w", position.LSN, err)
 	}
-	err = relays.CheckPosition(ctx, p.subscription.Name, released.State.Generation, end)
+	err = relays.CheckPosition(ctx, p.subscription.Name, state.Generation, end)
 	if protocol.HasCode(err, protocol.CodeRewind) {
 		return fmt.Errorf("the publisher has committed or prepared a change of the slice after the subscriber's position %s; stop its writers", position.LSN)
 	}

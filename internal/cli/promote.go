@@ -35,6 +35,7 @@ type promotion struct {
 
 	publisher         *published.Publisher // nil if it is unreachable
 	hasIgnoredProblem bool
+	quietPeriod       time.Duration     // 0 until it is computed
 	sequenceValues    map[pg.OID]*int64 // see schemadiff.Result
 }
 
@@ -84,6 +85,9 @@ func (p *promotion) promoteSubscriber(ctx context.Context) error {
 			return err
 		}
 		if err := p.tolerateIf(p.isForced, p.waitForLastCommit(ctx)); err != nil {
+			return err
+		}
+		if err := p.waitBeforeFence(ctx); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/format/entry"
@@ -22,28 +25,46 @@ const (
 	historyStepBytes = 64 << 20
 )
 
-// waitForQuietPeriod returns when the slice's last transaction is as old as the quiet period, by the publisher's clock.
+// waitBeforeFence awaits all but the last minQuietPeriod of the quiet period, so that the applier is fenced only briefly, and the
+// schema and the sequences are read at its end.
+func (p *promotion) waitBeforeFence(ctx context.Context) error {
+	if p.publisher == nil || p.isForced {
+		return nil
+	}
+	conn, err := p.publisher.ConnectSubscriber(ctx, p.subscription)
+	if err != nil {
+		return err
+	}
+	inspected, err := apply.Inspect(ctx, conn, p.subscription.Name)
+	sqlconn.Close(conn)
+	if inspected == nil {
+		return err
+	}
+	return p.waitForQuietPeriod(ctx, inspected.State, minQuietPeriod)
+}
+
+// waitForQuietPeriod returns remainingTime before the slice's last transaction is as old as the quiet period, by the publisher's clock.
 // It may fail earlier for a further transaction.
-func (p *promotion) waitForQuietPeriod(ctx context.Context, released *release) error {
+func (p *promotion) waitForQuietPeriod(ctx context.Context, state *order.State, remainingTime time.Duration) error {
 	var now time.Time
 	if err := p.publisher.Conn.QueryRow(ctx, "SELECT pg_catalog.clock_timestamp()").Scan(&now); err != nil {
 		return err
 	}
-	position := released.State.Position
+	position := state.Position
 	startTime := time.Now().Add(-min(max(0, now.Sub(position.Anchor.Time.ToTime())), maxQuietPeriod))
 	if time.Since(startTime) >= maxQuietPeriod {
 		return nil
 	}
-	period := minQuietPeriod
-	if !p.isForced {
-		period = max(period, min(2*findRepeatedPause(p.readCommitTimes(ctx, position)), maxQuietPeriod, cmp.Or(p.timeout, maxQuietPeriod)))
+	if p.quietPeriod == 0 && !p.isForced {
+		p.quietPeriod = max(minQuietPeriod, min(2*findRepeatedPause(p.readCommitTimes(ctx, position)), maxQuietPeriod, cmp.Or(p.timeout, maxQuietPeriod)))
 	}
+	period := max(minQuietPeriod, p.quietPeriod)
 	for period-time.Since(startTime) > minQuietPeriod {
-		if err := cmp.Or(task.Sleep(ctx, time.Second), p.checkLaterTransactions(ctx, released)); err != nil {
+		if err := cmp.Or(task.Sleep(ctx, time.Second), p.checkLaterTransactions(ctx, state)); err != nil {
 			return err
 		}
 	}
-	return task.Sleep(ctx, period-time.Since(startTime))
+	return task.Sleep(ctx, period-remainingTime-time.Since(startTime))
 }
 
 // readCommitTimes returns the times of the slice's last commits up to position, as far as a relay retains them, the
