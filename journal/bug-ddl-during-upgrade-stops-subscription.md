@@ -7,8 +7,9 @@ at the upgrade from 0.1.0 blocks the subscription if it creates a partition or t
 
 **Cause.** Those releases recorded neither constraints nor such changes. The upgrade reads the definitions from the publisher's committed catalog, so no entry has the difference.
 
-**Fix.** None was attempted. Each stop is explicit, and names the constraint or table.
+**Fix** for `TRUNCATE` only. The first check recorded the table's former file, and took the new one for a local truncation. It now records no file while a prepared
+transaction has an exclusive lock on it. No fix was attempted for the others. Each such stop is explicit, and names the constraint or table.
 
-**Test.** `deployment/ddl_during_upgrade_stops_subscription.sh`, which is expected to fail.
+**Test.** `deployment/ddl_during_upgrade_stops_subscription.sh`, which is expected to fail except in its variant `truncate`.
 
-**Cost.** None.
+**Cost.** A check that finds a new table or partition reads the lock table once.

@@ -96,6 +96,7 @@ DECLARE
     -- The session's earlier checks have seen the files of all transactions below this setting. An idle check must write nothing.
     horizon_setting constant text := 'pgfanout.checked_xid_' || to_hex(id);
     next_horizon_xid xid := pg_snapshot_xmin(pg_current_snapshot())::xid;
+    locked_oids oid[];
 BEGIN
     PERFORM set_config('synchronous_commit', 'off', true);
     -- An accepted table that has replaced a replicated one is replicated too.
@@ -124,6 +125,12 @@ BEGIN
         stored := pair.stored;
         actual := pair.actual;
         cause := NULL;
+        -- A TRUNCATE that release 0.1.0 has prepared has no row in accepted_tables, so the first record of a file awaits the verdict.
+        IF stored.leaf_oid IS NULL THEN
+            locked_oids := coalesce(locked_oids, ARRAY(SELECT relation FROM pg_lock_status() WHERE pid IS NULL AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
+                AND database = (SELECT oid FROM pg_database WHERE datname = current_database())));
+            CONTINUE WHEN actual.leaf_oid = ANY (locked_oids);
+        END IF;
         IF stored.table_oid <> stored.recorded_oid THEN
             IF stored.is_truncated AND NOT pair.is_accepted THEN
                 restored_truncated_oids := restored_truncated_oids || stored.table_oid::oid;
