@@ -27,6 +27,8 @@ The applier can itself ask for the omission, before an operator runs DDL that wo
 - A TRUNCATE was sent without the copied table that references it.
 - A PREPARE that was sent after the departure had the last filter, which no copy had delivered. The store now records the position of the earlier one.
 
+The same test found that DDL which itself adds or removes rows, such as `ATTACH PARTITION`, caused a stop only with a later row change (`removal/removed_root_lacks_attached_rows`).
+
 **Test.** `testbed/compat/testdata/canceled_copies.txt`, and the script.
 
 **Cost.** Removing a table whose copy cannot succeed, as under a refused filter, needs one `resync --table` if the table was written meanwhile. A row outside the last filter stays as it was.

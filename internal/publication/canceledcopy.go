@@ -115,6 +115,21 @@ func (f *Filter) recordCanceledCopy(predecessor, target *Table) {
 		canceled.storedLSN = cmp.Or(canceled.storedLSN, f.getHeader().LSN)
 	}
 	f.canceledByOID[oid] = canceled
+	if !canceled.isAbsent && !f.isRequested[target.Table.Name] && predecessor.Table.OID == oid && f.changesRowsByCopy(predecessor, target) &&
+		!slices.ContainsFunc(target.GetSourceOIDs(), f.isInCopySlice) {
+		f.markIncomplete(target)
+	}
+}
+
+// changesRowsByCopy reports whether the open entry's change adds, alters or removes rows of a target for which it has no message.
+func (f *Filter) changesRowsByCopy(previous, target *Table) bool {
+	change := f.details.change
+	hasUnknownRows := slices.ContainsFunc(listExistingOIDs(target, change), func(oid pg.OID) bool {
+		_, isRefilled := findRefill(change, oid)
+		return previous.members[oid].Table == nil || slices.Contains(change.Rewritten, oid) && !isRefilled
+	})
+	return hasUnknownRows || hasReattachedPartition(target, change) || !f.KeepsPartitions &&
+		slices.ContainsFunc(f.listRemovedPartitions(previous, target), func(removal schema.Removal) bool { return removal.Bound == nil && !removal.IsUnpublished })
 }
 
 // hasOnlyOtherRules reports whether change leaves each row that both versions of a target select as the subscriber has it.
