@@ -40,7 +40,7 @@ func (s *Store) hasNoIntermediateStart(ctx context.Context) (bool, error) {
 			pg_last_xact_replay_timestamp() IS NOT NULL, current_setting('server_version_num')::int / 10000, pg_size_bytes(current_setting('wal_segment_size'))
 		FROM pgfanout.checkpoints WHERE subscription_id = $1 AND `+hasCrashedSQL+` AND `+isRecordedHistorySQL+`
 			AND pg_last_wal_replay_lsn() - wal_lsn BETWEEN 0 AND $2::int8 AND EXISTS (TABLE pg_prepared_xacts)
-			AND has_function_privilege('pg_catalog.pg_read_binary_file(text, int8, int8, bool)', 'EXECUTE')`, s.ID, maxWALGapSize).
+			AND `+canReadFilesSQL, s.ID, maxWALGapSize).
 		Scan(&startLSN, &endLSN, &gap.startTimeline, &gap.endTimeline, &gap.hasReplayedCommit, &gap.cluster.MajorVersion, &gap.cluster.SegmentSize)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return false, nil

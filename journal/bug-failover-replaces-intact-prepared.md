@@ -1,0 +1,22 @@
+# A subscriber's failover replaces an intact prepared transaction if the applier cannot read files (open)
+
+**Found by** a review of the promises against release 0.3.0, by a model (`resend/failover_without_file_access_replaces_prepared`).
+
+**Symptom.** On PostgreSQL 17 and 18, a transaction that is newer than the last checkpoint stays prepared while it is in doubt, but is prepared again before its commit.
+`drop` refuses it, and a slot that has given up its PREPARE at a limit is explicitly lost.
+
+**Cause.** The former primary may have [lost the transaction in a crash](bug-prepared-transaction-lost-in-crash.md), restarted and pruned its rows after the applier's last record. The standby replays that, and keeps the transaction.
+
+**No proof was found** that an ordinary role can read. These were examined by reading, and none was built:
+
+| Candidate | Why it fails |
+|---|---|
+| A counter that a restart advances, such as the next OID or a sequence | Crash recovery and a standby's replay reach the same values. |
+| The control file | The promotion and any restartpoint overwrite it. |
+| The size of the WAL since the last record, or since the running applier's last query | It proves only an idle failover. |
+| The transaction's rows or their pages | They are invisible before the commit, and a check after it has shown a partial transaction. |
+| A checkpoint after each PREPARE | It needs a privilege too. |
+
+Release 0.3.0 committed the transaction unchecked, and so silently without its rows after such a crash.
+
+**Cost.** None for a role with `EXECUTE` on `pg_read_binary_file`, which the script's control grants.
