@@ -8,9 +8,9 @@
 
 **Fix.** The filter knows the slice at the copy's position, and omits a table's changes only if that slice has its rows. For any other table:
 
-- If only its filter or column list has changed, it gets the changes of the rows and columns that all versions have. The subscriber has those rows, and none is outside the slice.
+- If only its name, filter or column list has changed, it gets the changes of the rows and columns that all versions have. The subscriber has those rows, and none is outside the slice.
 - If it has entered the slice and was never copied, it gets none, as in a stream that is not paused.
-- If a change needs rows that only the copy had, as after a rewrite, a rename, a new column or a partition's removal, the subscription stops. `resync --table` continues without those changes. A fully published table that the publisher has also dropped causes no stop.
+- If a change needs rows that only the copy had, as after a rewrite, a new column or a partition's removal, the subscription stops. `resync --table` continues without those changes. A fully published table that the publisher has also dropped causes no stop.
 
 The applier can itself ask for the omission, before an operator runs DDL that would give the pending rows another meaning. It now records that as `CopyModeExclude`, which counts as the third case.
 
@@ -25,10 +25,11 @@ The applier can itself ask for the omission, before an operator runs DDL that wo
 - An UPDATE that moved a row into the last filter became an INSERT beside the row's old version.
 - A change could conflict with a row outside that filter, without a printed remedy.
 - A TRUNCATE was sent without the copied table that references it.
+- A rename counted as the third case, which stopped a blue-green swap whose former table was written and then unpublished.
 - A PREPARE that was sent after the departure had the last filter, which no copy had delivered. The store now records the position of the earlier one.
 
 The same test found that DDL which itself adds or removes rows, such as `ATTACH PARTITION`, caused a stop only with a later row change (`removal/removed_root_lacks_attached_rows`).
 
 **Test.** `testbed/compat/testdata/canceled_copies.txt`, and the script.
 
-**Cost.** Removing a table whose copy cannot succeed, as under a refused filter, needs one `resync --table` if the table was written meanwhile. A row outside the last filter stays as it was.
+**Cost.** Removing a table whose copy cannot succeed, as under a refused filter, needs one `resync --table` if the table was written meanwhile. So does a repeated swap whose former table is written and unpublished before the copy, if a retired table with grants has its new name. A row outside the last filter stays as it was.

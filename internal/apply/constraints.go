@@ -18,6 +18,8 @@ import (
 
 // changedTable is a table whose constraints and indexes follow the entry's rows, as they may have on the publisher.
 type changedTable struct {
+	awaitsFirstCopy bool // the subscriber's table has none of its rows
+
 	// change has the first Before, or none if the entry has created the table, and the last After.
 	change schema.TableChange
 	// isEditable is false for a table that the subscriber lacks or that is not the subscription's.
@@ -63,6 +65,7 @@ func (s *schemaState) trackChange(change *schema.TableChange) *changedTable {
 		s.changedTables[change.GetTableOID()] = changed
 	}
 	changed.change.After = change.After
+	changed.awaitsFirstCopy = changed.awaitsFirstCopy || change.Before == nil && change.Rows == schema.RowsCopied
 	return changed
 }
 

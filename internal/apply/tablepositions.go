@@ -74,6 +74,10 @@ func (c *controlConnection) forgetDeparture(publisherOID pg.OID) error {
 
 // resolveRetiredName returns a descriptor with the present name of its table, which earlier DDL of a Copy entry can have retired and renamed.
 func (w *entryWriter) resolveRetiredName(ctx context.Context, source *schema.Table) (*schema.Table, error) {
+	changed := w.schema.changedTables[source.OID]
+	if changed != nil && changed.awaitsFirstCopy && slices.Contains(w.copy.intersectedTables, source.OID) { // see reuseTable
+		return nil, w.recordPendingCopy(entry.CopyRequired{Table: source.Name, Reason: "its canceled copy was to replace the rows of another table"})
+	}
 	if w.header.Kind != entry.Copy || !w.isDeparted[source.OID] || !w.mayGetPreparedRows[source.OID] {
 		return source, nil
 	}

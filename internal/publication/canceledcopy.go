@@ -35,12 +35,15 @@ type canceledCopies struct {
 	copyState       *schema.State
 	canceledByOID   map[pg.OID]canceledCopy
 	isRequested     map[schema.TableName]bool // see entry.PendingCopy
+	isRefused       map[schema.TableName]bool // see entry.CopyModeExclude
 	incompleteTable schema.TableName
 }
 
 // SetCopyState precedes the entries that a held stream skips. copyState is in force at their end.
 func (f *Filter) SetCopyState(copyState *schema.State) {
-	f.canceledCopies = canceledCopies{copyState: copyState, canceledByOID: map[pg.OID]canceledCopy{}, isRequested: map[schema.TableName]bool{}}
+	f.canceledCopies = canceledCopies{
+		copyState: copyState, canceledByOID: map[pg.OID]canceledCopy{}, isRequested: map[schema.TableName]bool{}, isRefused: map[schema.TableName]bool{},
+	}
 }
 
 // SetPendingCopies follows SetCopyState. readState returns the state before the entry at an LSN, or nil if the log no longer has it.
@@ -48,13 +51,14 @@ func (f *Filter) SetPendingCopies(pendingCopies []entry.PendingCopy, position pg
 	byName := map[schema.TableName]entry.PendingCopy{}
 	for _, pending := range pendingCopies {
 		byName[pending.Table], f.isRequested[pending.Table] = pending, pending.IsRequested
+		f.isRefused[pending.Table] = pending.Mode == entry.CopyModeExclude
 	}
 	for oid, relation := range f.state.Relations.All() {
 		pending, isPending := byName[relation.Table.Name]
 		if !isPending || !f.isCopyCanceled(f.slice.findTarget(oid)) {
 			continue
 		}
-		canceled := canceledCopy{isAbsent: pending.Mode == entry.CopyModeOmit, isOutdated: pending.Mode == entry.CopyModeExclude || pending.LSN == 0}
+		canceled := canceledCopy{isAbsent: pending.Mode == entry.CopyModeOmit, isOutdated: pending.LSN == 0}
 		if pending.LSN != 0 && pending.LSN < position && !canceled.isAbsent {
 			state, err := readState(pending.LSN)
 			if err != nil {
@@ -110,6 +114,7 @@ func (f *Filter) recordCanceledCopy(predecessor, target *Table) {
 		return
 	}
 	canceled := f.canceledByOID[predecessor.Table.OID]
+	canceled.isAbsent = canceled.isAbsent || f.isRequested[predecessor.Table.Name] // also under a new name
 	if canceled.isOutdated = canceled.isOutdated || !hasOnlyOtherRules(predecessor, target, f.details.change); !canceled.isOutdated {
 		canceled.target = intersectTargets(cmp.Or(canceled.target, predecessor), target)
 		canceled.storedLSN = cmp.Or(canceled.storedLSN, f.getHeader().LSN)
@@ -133,11 +138,10 @@ func (f *Filter) changesRowsByCopy(previous, target *Table) bool {
 }
 
 // hasOnlyOtherRules reports whether change leaves each row that both versions of a target select as the subscriber has it.
-// A subscriber can give the rows of a renamed target that awaits a copy to another table.
 func hasOnlyOtherRules(previous, target *Table, change *schema.Change) bool {
-	earlier, later := previous.relation, target.relation
+	earlier := previous.relation
 	hasNewColumn := slices.ContainsFunc(target.Table.Columns, func(column schema.Column) bool { return earlier.FindColumnByNumber(column.Number) < 0 })
-	return keepsStoredValues(previous, target, change) && earlier.Name == later.Name && !hasNewColumn && target.findNonHeapSource() == nil &&
+	return keepsStoredValues(previous, target, change) && !hasNewColumn && target.findNonHeapSource() == nil &&
 		slices.Equal(previous.GetSourceOIDs(), listExistingOIDs(target, change)) && (previous.IsFullyPublished || !target.IsFullyPublished)
 }
 
@@ -191,7 +195,7 @@ func (f *Filter) newCanceledRoute(current member, input *schema.Table, canceled 
 	if !f.isCopyCanceled(current.target) || f.isInCopySlice(input.OID) || canceled.isAbsent || f.isRequested[current.target.Table.Name] {
 		return nil
 	}
-	if !canceled.isOutdated {
+	if !canceled.isOutdated && !f.isRefused[current.target.Table.Name] {
 		return cmp.Or(canceled.target, current.target).newRoute(current.source, input, false)
 	}
 	r := current.target.newRoute(current.source, input, false)
