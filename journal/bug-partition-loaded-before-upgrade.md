@@ -17,3 +17,6 @@ explicit bounds is not accepted. Copies already had this rule, and share its cod
 
 **Open.** Bounds prove nothing if the subscriber has its own partitioning (`partial/upgrade_lets_truncate_empty_own_partitioning`). Refusing all of its leaves would stop every such subscriber after
 the upgrade, and a comparison with the publisher is impossible once the `TRUNCATE` is in the backlog.
+
+**Failed attempt.** That refusal was built, and passed the script. Without the archive, the same `TRUNCATE` then stopped at a partition that only the first copy had filled, so it was not kept.
+The remaining way is to ask the publisher for a key of each leaf at the upgrade, for which the protocol has no request.

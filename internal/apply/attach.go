@@ -299,6 +299,12 @@ func (e partitionEditor) runAttachment(parent *ddl.Table, partition schema.Parti
 	if err != nil {
 		return err
 	}
+	var unwrittenOIDs []pg.OID
+	if len(statements) > 0 { // they may rewrite child
+		if unwrittenOIDs, err = tableClaimer(e).listUnwrittenPartitions(child.OID); err != nil {
+			return err
+		}
+	}
 	if len(child.Ancestors) > 0 && (child.IsPartition || parent.PartitionStrategy != 0) {
 		statements, confined = slices.Insert(statements, 0, child.GetDetachSQL()), slices.Insert(confined, 0, child.GetDetachSQL())
 	}
@@ -312,7 +318,9 @@ func (e partitionEditor) runAttachment(parent *ddl.Table, partition schema.Parti
 			return e.addDetachRepair(failure.New(failure.CodeSubscriberSchema, "its range in %s overlaps that of %s, which the publisher does not have there",
 				parent.Name, overlapped.Name).WithTable(child.Name), overlapped)
 		}
-		if err = cmp.Or(err, rangeErr); !isRefusal(err) {
+		if err = cmp.Or(err, rangeErr); err == nil && unwrittenOIDs != nil {
+			return cmp.Or(tableClaimer(e).renewRetirements(unwrittenOIDs), tableClaimer(e).finishRetirements())
+		} else if !isRefusal(err) {
 			return err
 		}
 		awaitsCopy := slices.ContainsFunc(e.getSettings().CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == child.Name })

@@ -95,13 +95,16 @@ func (e tableClaimer) listReturningMembers(change *schema.TableChange) (members 
 }
 
 // requireUnwrittenMembers refuses an entering root whose copy would replace what the subscriber has written to a leaf outside the slice.
+// A retired root has that check itself.
 func (e tableClaimer) requireUnwrittenMembers(change *schema.TableChange, root *ddl.Table) error {
-	if root.PartitionStrategy == 0 || e.isHandedOver(root.Name) {
+	if root.PartitionStrategy == 0 || root.Ownership.State == store.ObjectRetired || e.isHandedOver(root.Name) {
 		return nil
 	}
 	members, err := e.listReturningMembers(change)
 	for _, member := range members {
-		if member.PartitionStrategy != 0 {
+		if isReadable, err := e.canReadTable(member.OID); err != nil {
+			return err
+		} else if !isReadable || member.PartitionStrategy != 0 {
 			continue
 		}
 		if hasRows, err := e.hasLaterRows(member.OID); err != nil {
@@ -120,6 +123,68 @@ func (e tableClaimer) requireUnwrittenMembers(change *schema.TableChange, root *
 		}
 	}
 	return err
+}
+
+// canReadTable is false for a partition if the applier's role has privileges on its root alone.
+func (e tableClaimer) canReadTable(table pg.OID) (isReadable bool, err error) {
+	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') AND NOT row_security_active(oid) "+
+		"FROM pg_class WHERE oid = $1", table).Scan(&isReadable)
+	return isReadable, err
+}
+
+// listUnwrittenPartitions returns the retired tables among root and its descendants that the subscriber has not written.
+// renewRetirements takes them after DDL that may rewrite them.
+func (e tableClaimer) listUnwrittenPartitions(root pg.OID) (oids []pg.OID, err error) {
+	descendants, err := e.readDescendants(root)
+	if err != nil {
+		return nil, err
+	}
+	candidates := []pg.OID{root}
+	for _, descendant := range descendants {
+		candidates = append(candidates, descendant.OID)
+	}
+	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, candidates...)
+	for oid, ownership := range ownerships {
+		if ownership.State != store.ObjectRetired {
+			continue
+		}
+		if isReadable, err := e.canReadTable(oid); err != nil {
+			return nil, err
+		} else if !isReadable {
+			continue
+		}
+		if hasRows, err := e.hasLaterRows(oid); err != nil {
+			return nil, err
+		} else if !hasRows {
+			oids = append(oids, oid)
+		}
+	}
+	return oids, err
+}
+
+// listUnwrittenSiblings is listUnwrittenPartitions for each tree in which the message converts a column of a partition.
+func (e tableClaimer) listUnwrittenSiblings() (oids []pg.OID, err error) {
+	isListedRoot := map[pg.OID]bool{}
+	for _, change := range e.changes {
+		if change.Before == nil || change.After == nil || change.Parent != nil || change.Before.Table.ID == change.After.Table.ID {
+			continue
+		}
+		table, err := e.readTable(change)
+		if err != nil {
+			return nil, err
+		} else if table == nil || !table.IsPartition {
+			continue
+		}
+		if root := table.AncestorOIDs[len(table.AncestorOIDs)-1]; !isListedRoot[root] && len(e.catalog.ListConversions(change)) > 0 {
+			isListedRoot[root] = true
+			partitions, err := e.listUnwrittenPartitions(root)
+			if err != nil {
+				return nil, err
+			}
+			oids = append(oids, partitions...)
+		}
+	}
+	return oids, nil
 }
 
 // claimReturningMembers takes the results of listReturningMembers that are attached below root, and so receive its rows.

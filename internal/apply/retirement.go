@@ -166,8 +166,11 @@ func (e columnEditor) requireNoOverwrittenColumn(change *schema.TableChange, tab
 	return nil
 }
 
-// listUnwrittenTables returns the retired tables that await a copy, and that the subscriber has not written.
+// listUnwrittenTables returns the retired tables that await a copy or share a converted column, and that the subscriber has not written.
 func (e tableClaimer) listUnwrittenTables() (oids []pg.OID, err error) {
+	if oids, err = e.listUnwrittenSiblings(); err != nil {
+		return nil, err
+	}
 	for _, change := range e.changes {
 		if change.After == nil || change.Rows != schema.RowsCopied {
 			continue
@@ -191,9 +194,14 @@ func (e tableClaimer) listUnwrittenTables() (oids []pg.OID, err error) {
 // renewRetirements retires those results of listUnwrittenTables again whose rows the message has changed.
 func (e tableClaimer) renewRetirements(oids []pg.OID) error {
 	for _, oid := range oids {
+		// hasLaterRows misses the rows of the current transaction until a later one has ended.
+		var mayBeRewritten bool
+		if err := e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1 AND relfilenode NOT IN (0, oid) AND age(xmin) <= 0)", oid).Scan(&mayBeRewritten); err != nil {
+			return err
+		}
 		if hasRows, err := e.hasLaterRows(oid); err != nil {
 			return err
-		} else if !hasRows {
+		} else if !hasRows && !mayBeRewritten {
 			continue
 		}
 		ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oid)

@@ -296,7 +296,7 @@ func (e tableNamer) isMemberOfOtherTable(change *schema.TableChange, occupant *d
 	if change.Rows == schema.RowsDetached && !e.keepsPartitions() && !isOtherPartition {
 		return false, nil // moveDetachedRows detaches it
 	}
-	if isMember, err := tableClaimer(e).isMember(occupant); !isMember {
+	if isMember, err := tableClaimer(e).isMember(occupant); !isMember || e.isFormerParent(change, occupant) {
 		return false, err
 	}
 	for _, parent := range e.schema.listAncestors(change.GetTableOID()) {
@@ -307,6 +307,20 @@ func (e tableNamer) isMemberOfOtherTable(change *schema.TableChange, occupant *d
 	}
 	hasSameAncestors, err := tableClaimer(e).hasPublisherAncestors(change, occupant)
 	return (isOtherPartition || !hasSameAncestors) && err == nil, err
+}
+
+// isFormerParent reports whether occupant has been in the slice as a parent, and change only makes it receive the rows of its
+// partitions. The parents above it then have no change.
+func (e tableNamer) isFormerParent(change *schema.TableChange, occupant *ddl.Table) bool {
+	oid := change.GetTableOID()
+	if change.Parent != nil || occupant.PartitionStrategy == 0 || !occupant.Ownership.IsOwned() || occupant.Ownership.PublisherOID != oid {
+		return false
+	}
+	isSame := func(partition schema.Partition) bool { return partition.OID == oid }
+	return !slices.ContainsFunc(e.messageChanges, func(other *schema.TableChange) bool {
+		return slices.ContainsFunc(other.Partitions, isSame) || other.Parent != nil && slices.ContainsFunc(other.Parent.FormerPartitions, isSame) ||
+			slices.ContainsFunc(other.Removals, func(removal schema.Removal) bool { return removal.OID == oid })
+	})
 }
 
 // tableUsage is what the subscriber's owner has built on a table.

@@ -106,11 +106,32 @@ func (e partitionEditor) restoreAncestors(parent *parentTable) error {
 		if root == nil {
 			return err
 		}
-		if isAttached, err := e.restoreAttachment(root); !isAttached {
+		if isAttached, err := e.restoreAttachment(root); err != nil {
 			return err
+		} else if !isAttached {
+			break
 		}
 	}
-	return nil
+	return e.claimAncestors(parent)
+}
+
+// claimAncestors takes the retired tables above an unpublished parent, because the subscription writes rows of them again.
+func (e partitionEditor) claimAncestors(parent *parentTable) error {
+	expectedOIDs := parent.change.Parent.AncestorOIDs
+	if len(expectedOIDs) == 0 {
+		return nil
+	}
+	table, err := e.readParent(parent)
+	if table == nil {
+		return err
+	}
+	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, table.AncestorOIDs...)
+	for oid, ownership := range ownerships {
+		if err == nil && ownership.State == store.ObjectRetired && slices.Contains(expectedOIDs, ownership.PublisherOID) {
+			err = tableClaimer(e).recordClaim(&ddl.Table{OID: oid}, ownership.PublisherOID)
+		}
+	}
+	return err
 }
 
 // restoreAttachment gives table its former parent and bound, if it still has that parent on the publisher.
