@@ -12,11 +12,11 @@
 copy then deleted local rows, as it always had for a direct parent (`definitions/returning_root_loses_local_rows`). Both are now retired unless they have tables of the slice below them.
 
 The same test found false stops at rows that the applier itself had rewritten, had routed to an emptied member, or had written to a nested leaf of a retired root
-(`definitions/returning_partition_stops_at_applier_rows`, `definitions/root_stops_at_rows_of_its_nested_leaf`). A conversion now renews the retirement of unwritten partitions, a retired root
+(`definitions/returning_partition_stops_at_applier_rows`, `definitions/root_stops_at_rows_of_its_nested_leaf`). An attachment that converts columns now renews the retirement of unwritten partitions, a retired root
 relies on its own check, and the ancestors of a table of the slice are claimed again.
 
 **Limit.** The check of a root omits a leaf that the applier's role cannot read.
 
-**Cost.** A conversion scans the retired partitions of its tree. As for any retired table, a restore or an operator's rewrite in between needs `resync --table`.
+**Cost.** Such an attachment scans the retired partitions. As for any retired table, a restore or an operator's rewrite in between needs `resync --table`.
 
 **Test.** `testbed/bugs/closing/returning_member_loses_local_rows.sh` and `testbed/compat/testdata/unpublished_ancestors.txt`.

@@ -11,6 +11,9 @@
 
 **Failed attempt.** The condition on the leaves alone let the copy [delete a local row](bug-provided-parent-has-foreign-rows.md).
 
+**Regression.** The first version overwrote a column that the leaves had not published (`ranges/root_overwrites_unlisted_column_of_leaves`, from an independent test of this fix, by a model).
+It also counted the root's own new record, so that a leaf which had never been replicated passed if its keys matched. A leaf now needs a record of each column, in another table than the root.
+
 **Cost.** One more scan of the table and two passes over the paused log, in that copy.
 
 **Test.** `testbed/bugs/trees/switch_to_root_refuses_replicated_leaves.sh` and `testbed/compat/testdata/released_keys.txt`. The scenario

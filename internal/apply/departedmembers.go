@@ -162,31 +162,6 @@ func (e tableClaimer) listUnwrittenPartitions(root pg.OID) (oids []pg.OID, err e
 	return oids, err
 }
 
-// listUnwrittenSiblings is listUnwrittenPartitions for each tree in which the message converts a column of a partition.
-func (e tableClaimer) listUnwrittenSiblings() (oids []pg.OID, err error) {
-	isListedRoot := map[pg.OID]bool{}
-	for _, change := range e.changes {
-		if change.Before == nil || change.After == nil || change.Parent != nil || change.Before.Table.ID == change.After.Table.ID {
-			continue
-		}
-		table, err := e.readTable(change)
-		if err != nil {
-			return nil, err
-		} else if table == nil || !table.IsPartition {
-			continue
-		}
-		if root := table.AncestorOIDs[len(table.AncestorOIDs)-1]; !isListedRoot[root] && len(e.catalog.ListConversions(change)) > 0 {
-			isListedRoot[root] = true
-			partitions, err := e.listUnwrittenPartitions(root)
-			if err != nil {
-				return nil, err
-			}
-			oids = append(oids, partitions...)
-		}
-	}
-	return oids, nil
-}
-
 // claimReturningMembers takes the results of listReturningMembers that are attached below root, and so receive its rows.
 func (e tableClaimer) claimReturningMembers(change *schema.TableChange, root *ddl.Table) error {
 	members, err := e.listReturningMembers(change)

@@ -166,11 +166,8 @@ func (e columnEditor) requireNoOverwrittenColumn(change *schema.TableChange, tab
 	return nil
 }
 
-// listUnwrittenTables returns the retired tables that await a copy or share a converted column, and that the subscriber has not written.
+// listUnwrittenTables returns the retired tables that await a copy, and that the subscriber has not written.
 func (e tableClaimer) listUnwrittenTables() (oids []pg.OID, err error) {
-	if oids, err = e.listUnwrittenSiblings(); err != nil {
-		return nil, err
-	}
 	for _, change := range e.changes {
 		if change.After == nil || change.Rows != schema.RowsCopied {
 			continue

@@ -100,7 +100,7 @@ func (r *Result) selectCopyGuard(ctx context.Context, conn *pgx.Conn, table *sta
 	history.IsReplicated = history.IsReplicated || replacesLeaves
 	guard, err := r.policy.selectGuard(ctx, conn, destination, history, table.plan.IsFullyPublished)
 	if guard == nil && replacesLeaves {
-		guard = &Guard{Condition: r.policy.StoreID.GetForeignLeafSQL(destination.OID), Failure: r.policy.newForeignRowsError(table.source.Name)}
+		guard = &Guard{Condition: r.policy.StoreID.GetForeignLeafSQL(destination.OID, table.source.Columns), Failure: r.policy.newForeignRowsError(table.source.Name)}
 	}
 	return guard, err
 }
