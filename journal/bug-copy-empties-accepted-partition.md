@@ -13,6 +13,9 @@
 **Cost.** Two more passes over the paused log, for these tables only. Without proof the copy stops for `resync --table`: if the table has no key, its keys cannot be followed,
 the publisher truncates it, or the list exceeds 1 MiB, which is about 100,000 integer keys.
 
+An independent test, by a model, showed those stops without any local row (`ranges/copy_stops_at_replicated_rows_of_split_default`, expected to fail); below a root without a key, any UPDATE suffices.
+They stay, because the alternative is the silent loss. Its variant with a renamed root is fixed.
+
 **Limit.** `TRUNCATE`, a rewrite and the copy of a filtered table still treat an accepted partition like any replicated table.
 
 **Test.** `testbed/bugs/closing/copy_empties_accepted_partition.sh` and `testbed/compat/testdata/released_keys.txt`.

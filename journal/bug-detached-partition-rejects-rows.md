@@ -8,6 +8,7 @@
 
 **Attempts.** Detaching it at once [made it return with former columns](bug-emptied-partition-rejects-rows.md). The conflict now names the partition, and
 its repair SQL detaches that and moves its rows to the default partition. The row still does not arrive by itself.
+The first version also offered that SQL for a constraint of the root, which it cannot help (`ranges/range_repair_keeps_duplicate_key`, from an independent test, by a model).
 
 **Cost.** One query at each such conflict.
 

@@ -13,6 +13,7 @@
 
 **Regression.** The first version overwrote a column that the leaves had not published (`ranges/root_overwrites_unlisted_column_of_leaves`, from an independent test of this fix, by a model).
 It also counted the root's own new record, so that a leaf which had never been replicated passed if its keys matched. A leaf now needs a record of each column, in another table than the root.
+Without a key it deleted equal local rows and exchanged local values (`ranges/keyless_root_replaces_leaves_without_proof`), so such a root still stops.
 
 **Cost.** One more scan of the table and two passes over the paused log, in that copy.
 

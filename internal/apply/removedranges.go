@@ -20,8 +20,8 @@ import (
 func (w *entryWriter) addRangeRemedy(statement plan.Statement, err error) error {
 	const classIntegrityViolation = "23"
 	raised, isServerError := errors.AsType[*pgconn.PgError](err)
-	// A Copy entry may have claimed a partition that is still retired outside its transaction.
-	if !isServerError || !strings.HasPrefix(raised.Code, classIntegrityViolation) || raised.TableName == "" || w.header.Kind == entry.Copy {
+	// A Copy entry may have claimed a partition that is still retired outside its transaction. A violated NOT NULL is usually the root's.
+	if !isServerError || !strings.HasPrefix(raised.Code, classIntegrityViolation) || raised.TableName == "" || raised.ColumnName != "" || w.header.Kind == entry.Copy {
 		return err
 	}
 	table, rejectingSQL := statement.Table, pg.QuoteIdentifier(raised.SchemaName, raised.TableName)
@@ -29,7 +29,7 @@ func (w *entryWriter) addRangeRemedy(statement plan.Statement, err error) error 
 	var removed *store.RemovedPartition
 	if readErr := w.tables.runWithTimeout(func(ctx context.Context) (err error) {
 		if !violatesBound {
-			removed, err = w.tables.store.FindRemovedAncestor(ctx, rejectingSQL, table.OID)
+			removed, err = w.tables.store.FindRemovedAncestor(ctx, rejectingSQL, raised.ConstraintName, table.OID)
 			return err
 		}
 		rowSQL, err := table.FormatBoundOperands(statement.Operations[0].New)

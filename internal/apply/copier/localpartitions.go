@@ -70,28 +70,32 @@ func (l *loader) requestReleasedKeys(ctx context.Context, table *stagedTable) er
 	if err != nil || !slices.ContainsFunc(changes, func(change schema.TableChange) bool { return change.IsPartitioned }) {
 		return err
 	}
-	var root pg.OID
-	if err = l.Conn.QueryRow(ctx, "SELECT coalesce(pg_catalog.to_regclass($1)::oid, 0)", table.source.Name.Quote()).Scan(&root); root == 0 {
-		return err
-	}
-	leaves, err := l.Policy.StoreID.ListLeaves(ctx, l.Conn, root)
-	if len(leaves) == 0 {
-		return err
-	}
-	history, err := l.Policy.StoreID.ReadTableHistory(ctx, l.Conn, root)
-	published := newPublishedPartitions(table.source.Name, changes, "")
-	table.needsReleasedKeys = !history.IsReplicated ||
-		published.hasDefault && slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return !leaf.IsRecorded && !published.hasName[leaf.TableName] })
+	table.needsReleasedKeys, err = l.needsReleasedKeys(ctx, table.source.Name, newPublishedPartitions(table.source.Name, changes, ""))
 	if table.needsReleasedKeys && table.trackedColumns == nil {
 		table.trackedColumns = target.ListTrackedColumns(table.source, parseDefinition(table.plan), nil)
 	}
 	return err
 }
 
+func (l *loader) needsReleasedKeys(ctx context.Context, name schema.TableName, published publishedPartitions) (bool, error) {
+	var root pg.OID
+	if err := l.Conn.QueryRow(ctx, "SELECT coalesce(pg_catalog.to_regclass($1)::oid, 0)", name.Quote()).Scan(&root); root == 0 {
+		return published.hasDefault, err // the Copy entry may give a table that name
+	}
+	leaves, err := l.Policy.StoreID.ListLeaves(ctx, l.Conn, root)
+	if len(leaves) == 0 {
+		return false, err
+	}
+	history, err := l.Policy.StoreID.ReadTableHistory(ctx, l.Conn, root)
+	return !history.IsReplicated ||
+		published.hasDefault && slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return !leaf.IsRecorded && !published.hasName[leaf.TableName] }), err
+}
+
 // replacesLeaves reports whether an operator's table has been only the parent of replicated tables, and now receives their rows.
+// Only a key can prove that a row is one of those.
 func (r *Result) replacesLeaves(table *stagedTable, destination *target.Table) bool {
 	return r.tracksKeys && !r.policy.IsRequested(table.source.Name) && !table.history.IsReplicated && table.history.PublisherOID == table.source.OID &&
-		!table.history.IsRetired && table.plan.IsFullyPublished && target.NewCopyGenerator(destination).IsPartitioned()
+		!table.history.IsRetired && table.plan.IsFullyPublished && destination.Key != nil && table.trackedColumns != nil && target.NewCopyGenerator(destination).IsPartitioned()
 }
 
 // selectCopyGuard is Policy.selectGuard. For replacesLeaves it accepts the rows of those leaves, because listLocalPartitions then requires proof for each.

@@ -22,9 +22,12 @@ const removedPartitionSQL = `SELECT inhrelid::regclass::text, format('ALTER TABL
 		AND partdefid NOT IN (0, inhrelid) AND (pgfanout.get_ownership($1, inhrelid)).state = 'retired' OFFSET 0) removed WHERE `
 
 // FindRemovedAncestor returns the RemovedPartition below root that is the table sqlName or one of its ancestors, or nil.
-func (s *Store) FindRemovedAncestor(ctx context.Context, sqlName string, root pg.OID) (*RemovedPartition, error) {
+// It is also nil if the parent has constraint, which the default partition then has too.
+func (s *Store) FindRemovedAncestor(ctx context.Context, sqlName, constraint string, root pg.OID) (*RemovedPartition, error) {
 	return s.findRemovedPartition(ctx, `inhrelid IN (SELECT pg_partition_ancestors(to_regclass($2))) AND $3::oid IN (SELECT pg_partition_ancestors(inhparent))
-		ORDER BY (SELECT count(*) FROM pg_partition_ancestors(inhrelid))`, sqlName, root)
+		AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = inhparent AND conname = $4::text::name)
+		AND NOT EXISTS (SELECT FROM pg_class violated, pg_partition_ancestors(violated.oid) JOIN pg_index ON indexrelid = relid WHERE relname = $4::text::name AND indrelid = inhparent)
+		ORDER BY (SELECT count(*) FROM pg_partition_ancestors(inhrelid))`, sqlName, root, constraint)
 }
 
 // FindRemovedSibling returns the RemovedPartition whose bound keeps the row of the query rowSQL out of the table sqlName, or nil.
@@ -33,8 +36,8 @@ func (s *Store) FindRemovedSibling(ctx context.Context, sqlName, rowSQL string) 
 		AND pgfanout.has_matching_rows(to_regclass($2), format('SELECT FROM (%s) rejected WHERE %s', $3::text, pg_get_partition_constraintdef(inhrelid)))`, sqlName, rowSQL)
 }
 
-func (s *Store) findRemovedPartition(ctx context.Context, condition, sqlName string, argument any) (*RemovedPartition, error) {
-	rows, _ := s.Conn.Query(ctx, removedPartitionSQL+condition, s.ID, sqlName, argument) // CollectOneRow returns the error
+func (s *Store) findRemovedPartition(ctx context.Context, condition string, arguments ...any) (*RemovedPartition, error) {
+	rows, _ := s.Conn.Query(ctx, removedPartitionSQL+condition, append([]any{s.ID}, arguments...)...) // CollectOneRow returns the error
 	partition, err := pgx.CollectOneRow(rows, pgx.RowToAddrOfStructByPos[RemovedPartition])
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
