@@ -9,6 +9,9 @@
 **Fix.** The decoder knows the transaction's tables. Its commit is now an ordinary entry that requires a copy of those that are published, as discarded rows do.
 The checkpoint distinguishes such a transaction from one that was prepared under a lowered `wal_level`. That one, and one that was hidden at the relay's first start, have unknown tables and remain a Gap entry.
 
+One with DDL makes the relays load the catalog again, which loses the slots too. The first version applied that DDL, although the publisher may have discarded it (`recovery/restored_prepare_applies_ineffective_ddl`, from an independent test of the fix, by a model).
+A Gap entry did not suffice, because the relay's catalog stayed wrong after `resync`.
+
 **Rejected.** Sending the retained Prepare entry again. The publisher commits only the rows that no query has read in between.
 
 **Test.** `TestCommitOfRestoredPrepareCopiesItsTables`, and the script. `TestPreparedTransactionEndsWithoutVerdictRecord` expected the Gap entry, and now expects the copy.

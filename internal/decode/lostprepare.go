@@ -2,6 +2,7 @@ package decode
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -85,6 +86,9 @@ func (d *Decoder) rollBackLostPrepare(t *transaction, lsn pg.LSN) error {
 // commitRestoredPrepare outputs a Commit entry that requires a copy of the tables of a lost transaction. Its rows are not
 // sent again, because the publisher has removed any that a query read while it was lost.
 func (d *Decoder) commitRestoredPrepare(t *transaction, header *entry.Header) error {
+	if slices.Contains(d.mirror.GetOpenXIDs(), t.xid) { // WAL does not show which of its catalog rows the publisher has kept
+		return fmt.Errorf("%w: prepared transaction %d has committed DDL after a crash had hidden it", ErrStaleCatalog, t.xid)
+	}
 	header.Kind = entry.Commit
 	t.unpublished.discardedOIDs = slices.Clone(t.changedTables)
 	change := d.entries.commitCatalog(t)
