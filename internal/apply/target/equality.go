@@ -40,6 +40,13 @@ func (n *typeNode) hasEquality() bool {
 	return n.retiredFields == nil && !slices.ContainsFunc(n.parts, func(part *typeNode) bool { return !part.hasEquality() })
 }
 
+// hasIncomparablePart reports a type such as box[]. A B-tree accepts it, but every comparison of two values fails.
+func (n *typeNode) hasIncomparablePart() bool {
+	return slices.ContainsFunc(n.parts, func(part *typeNode) bool {
+		return part.Kind == schema.KindBase && part.OID < pg.FirstNormalOID && !part.hasEquality() || part.hasIncomparablePart()
+	})
+}
+
 // normalizer appends a form of a value's data that is the same for all values that the subscriber equates with it.
 type normalizer func(dst, data []byte) []byte
 

@@ -13,6 +13,9 @@ func (t tableBuilder) chooseKey(indexes []indexRow) {
 		}
 	}
 	isUnusable := func(index int) bool {
+		if t.Columns[index].columnType.hasIncomparablePart() {
+			return true
+		}
 		if t.Source.Identity == schema.IdentityKey {
 			return !t.Source.Columns[index].IsKey
 		}
