@@ -17,8 +17,11 @@ had no types, so its `bytea` was read as text. The send format of `tsquery` has 
 
 **Test.** `testbed/compat/testdata/transcoding.txt` and `TestSetEncodingWithoutDirectConversion`. The two tests of the refusal now use EUC_TW.
 
-**Cost.** Such a pair converts each string twice; this was not measured. A publisher in EUC_TW or EUC_JIS_2004, for which Go has no tables, and MULE_INTERNAL still need a direct conversion.
+**Cost.** Such a pair converts each string twice; this was not measured. A publisher in EUC_TW or EUC_JIS_2004, for which Go has no tables, still needs a direct conversion;
+`check` and the applier refuse any other pair at the start, with the remedy. A database in MULE_INTERNAL refuses every connection of pgfanout, because it has no conversion to UTF8.
 
 **Found afterwards** by an independent test, by a model. Go's tables for ISO 8859 lack the control characters (`encodings/transcoder_rejects_control_characters`), which are now added.
 A large value was copied several times (`encodings/transcoded_row_exceeds_applier_memory`), and is now converted into one buffer. A value in an EUC encoding, or of a type
-that is sent as text, is still copied, so a very large one can exceed the applier's bound.
+that is sent as text, was still copied. Both are now converted in place, in chunks of 64 KiB, at the cost of a second pass that measures the result. For 150 MiB, the peaks of the variants
+`euc` and `array` fell from 600 and 668 MiB to 340 and 371 MiB. By reading, the applier still holds the value and its UTF-8 at once, which is up to four times its size
+if all its characters grow from one byte to three.

@@ -133,13 +133,16 @@ func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, e
 		}
 		return append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), t.checkLength(index, data)
 	}
+	if isTranscoded {
+		dst = t.Columns[index].reserveTranscodedText(dst, data)
+	}
 	start := len(dst)
 	dst, err := t.Columns[index].appendText(append(dst, 0, 0, 0, 0), t.Source.Columns[index].Type, data)
 	if err != nil {
 		return nil, t.newSchemaError("convert a value to text: %v", err).WithColumn(t.Source.Columns[index].Name)
 	}
 	if isTranscoded {
-		return t.appendTranscoded(dst[:start], index, slices.Clone(dst[start+4:]))
+		return t.appendTranscoded(dst[:start], index, dst[start+4:])
 	}
 	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
 	return dst, t.checkLength(index, dst[start+4:])

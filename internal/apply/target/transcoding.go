@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/charset"
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/failure"
@@ -27,7 +28,16 @@ func (c *Column) chooseTranscoding(source *schema.Type, row *columnRow) {
 	}
 }
 
-// appendTranscoded appends the length and the UTF-8 of text, which must not be in the spare capacity of dst.
+// reserveTranscodedText makes room for the UTF-8 of the text of a large value, which would otherwise be copied as it grows.
+func (c *Column) reserveTranscodedText(dst, data []byte) []byte {
+	if len(data) < largerow.MinSize {
+		return dst
+	}
+	const delimiterShare = 8
+	return largerow.GrowBuffer(dst, charset.EstimateUTF8Size(c.transcodedEncoding, data)+len(data)/delimiterShare)
+}
+
+// appendTranscoded appends the length and the UTF-8 of text, which may be in the spare capacity of dst.
 func (t *Table) appendTranscoded(dst []byte, index int, text []byte) ([]byte, error) {
 	start := len(dst)
 	dst, err := charset.AppendUTF8(append(dst, 0, 0, 0, 0), t.Columns[index].transcodedEncoding, text)

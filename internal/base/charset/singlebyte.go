@@ -2,12 +2,11 @@ package charset
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
-
-	"pgfanout/internal/base/largerow"
 )
 
 // isISOControl reports a C1 control character of ISO 8859. The server maps those to themselves, and most tables of charmap lack them.
@@ -22,26 +21,23 @@ func decodeByte(table *charmap.Charmap, encoded byte) rune {
 	return table.DecodeByte(encoded)
 }
 
-// AppendUTF8 appends the result of ToUTF8. For a single-byte encoding, it allocates at most once.
-func AppendUTF8(dst []byte, encodingName string, text []byte) ([]byte, error) {
+// appendChunk appends the result of ToUTF8.
+func appendChunk(dst []byte, encodingName string, text []byte) ([]byte, error) {
 	table, isSingleByte := serverEncodings[encodingName].(*charmap.Charmap)
 	if !isSingleByte {
 		converted, err := ToUTF8(encodingName, text)
 		return append(dst, converted...), err
 	}
-	size := len(text)
+	dst = slices.Grow(dst, len(text))
 	for _, encoded := range text {
+		character := rune(encoded)
 		if encoded >= utf8.RuneSelf {
-			character := decodeByte(table, encoded)
+			character = decodeByte(table, encoded)
 			if character == utf8.RuneError || strings.ContainsRune(disputedCharacters[encodingName], character) {
 				return nil, newDecodingError(encodingName)
 			}
-			size += utf8.RuneLen(character) - 1
 		}
-	}
-	dst = largerow.GrowBuffer(dst, size)
-	for _, encoded := range text {
-		dst = utf8.AppendRune(dst, decodeByte(table, encoded))
+		dst = utf8.AppendRune(dst, character)
 	}
 	return dst, nil
 }
