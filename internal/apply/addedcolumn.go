@@ -8,6 +8,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
@@ -118,11 +119,11 @@ type columnDefault struct {
 }
 
 // columnDefaultSQL accepts a constant inside casts to a domain or a type modifier, which are immutable.
-const columnDefaultSQL = `
+var columnDefaultSQL = `
 WITH leaves AS (SELECT attmissingval FROM pg_attribute WHERE attname = $2
 	AND attrelid = ANY (coalesce((SELECT array_agg(relid) FROM pg_partition_tree($1::oid) WHERE isleaf), ARRAY[$1::regclass])))
 SELECT ARRAY(SELECT array_to_string(attmissingval, '') FROM leaves WHERE attmissingval IS NOT NULL),
-	coalesce('(' || pg_get_expr(adbin, adrelid) || ')::' || format_type(atttypid, atttypmod), 'NULL'),
+	coalesce('(' || ` + sqlconn.FormatUnicodeEscapes("pg_get_expr(adbin, adrelid)") + ` || ')::' || format_type(atttypid, atttypmod), 'NULL'),
 	attidentity = '' AND (SELECT typdefaultbin IS NULL FROM pg_type WHERE oid = atttypid) AND NOT EXISTS (
 		SELECT FROM regexp_matches(adbin::text, '\{([A-Z]+) :[a-z]+ ([0-9]*)', 'g') node
 		WHERE CASE node[1] WHEN 'FUNCEXPR' THEN (SELECT provolatile <> 'i' OR oid >= 16384 FROM pg_proc WHERE oid = node[2]::oid)

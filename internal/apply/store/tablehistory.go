@@ -8,6 +8,7 @@ import (
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -29,7 +30,7 @@ type TableHistory struct {
 }
 
 // Bits 1, 2 and 4 of tgtype mean FOR EACH ROW, BEFORE and INSERT.
-const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
+var tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
 	EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)
 		OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2)))
 			AND (state = 'retired' OR (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired'))
@@ -48,7 +49,7 @@ const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), '')
 			UNION ALL SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $2))),
 	EXISTS (SELECT FROM pgfanout.pairing_consents WHERE subscription_id = $1), defaults.*
 FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state,
-	(SELECT array_agg((SELECT attname::text FROM pg_attribute WHERE attrelid = $2 AND attnum = adnum)), array_agg(pg_get_expr(adbin, 0))
+	(SELECT array_agg((SELECT attname::text FROM pg_attribute WHERE attrelid = $2 AND attnum = adnum)), array_agg(` + sqlconn.FormatUnicodeEscapes("pg_get_expr(adbin, 0)") + `)
 		FROM pg_attrdef WHERE adrelid = $2 AND adbin ~ '^(\{FUNCEXPR [^{]*:funcformat 2 [^{]*|\{RELABELTYPE :arg )*\{CONST :consttype \d{1,4} ') defaults`
 
 // ReadTableHistory takes no lock on the table.

@@ -20,9 +20,9 @@ const (
 	minInsertMicroseconds = 3
 )
 
-// defaultExpressionSQL is the text of the default of a row of pg_attribute. It is empty if a default of the table or of a column's domain
+// defaultExpressionSQL is the text of the default of a row of pg_attribute. It is empty unless it is ASCII, and if a default of the table or of a column's domain
 // reads the time in a way that could contradict a computed start time: by CURRENT_DATE, a cast of 'today', timeofday, statement_timestamp or clock_timestamp.
-const defaultExpressionSQL = `coalesce((SELECT pg_catalog.pg_get_expr(adbin, 0) FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
+const defaultExpressionSQL = `coalesce((SELECT pg_catalog.substring(pg_catalog.pg_get_expr(adbin, 0), '^[ -~]*$') FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
   AND NOT EXISTS (SELECT FROM (SELECT other.adbin::text FROM pg_catalog.pg_attrdef other WHERE other.adrelid = attrelid
       UNION ALL SELECT typdefaultbin::text FROM pg_catalog.pg_attribute other JOIN pg_catalog.pg_type t ON t.oid = other.atttypid
       WHERE other.attrelid = adrelid AND NOT other.atthasdef) defaults(other_tree)

@@ -3,6 +3,8 @@ package target
 import (
 	"fmt"
 	"strings"
+
+	"pgfanout/internal/base/sqlconn"
 )
 
 // checkRow is a condition that is false, or raises an error, for a row that the subscriber rejects.
@@ -33,7 +35,7 @@ func formatReadNumbers(tree string) string {
 // checksSQL selects the enforced CHECK constraints of the table $1, and conditions that evaluate its generated columns,
 // indexes and domains. The column conenforced exists from PostgreSQL 18.
 var checksSQL = `
-SELECT expression, ARRAY(SELECT coalesce(
+SELECT ` + sqlconn.FormatUnicodeEscapes("expression") + `, ARRAY(SELECT coalesce(
   (SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = k AND k > 0), '') FROM unnest(numbers) k), is_index_row
 FROM (
   SELECT pg_catalog.pg_get_expr(conbin, conrelid), conkey, false FROM pg_catalog.pg_constraint k

@@ -21,7 +21,10 @@ func ReadExpressionHashes(ctx context.Context, conn *pgx.Conn, table pg.OID) (ha
 	if _, err = conn.Exec(ctx, "SET LOCAL TimeZone = 'UTC'"); err != nil {
 		return nil, err
 	}
-	err = conn.QueryRow(ctx, `SELECT json_object_agg(adnum, encode(sha256(textsend(pg_get_expr(adbin, adrelid))), 'hex')) FROM pg_attrdef
+	err = conn.QueryRow(ctx, `SELECT json_object_agg(adnum, (SELECT encode(sha256(CASE
+			WHEN current_setting('client_encoding') IN ('SQL_ASCII', 'MULE_INTERNAL') THEN textsend(deparsed)
+			WHEN current_setting('server_encoding') IN ('SQL_ASCII', 'MULE_INTERNAL') THEN convert(textsend(deparsed), pg_client_encoding(), 'UTF8')
+			ELSE convert_to(deparsed, 'UTF8') END), 'hex') FROM pg_get_expr(adbin, adrelid) deparsed)) FROM pg_attrdef
 		WHERE adrelid = $1 AND (SELECT attgenerated <> '' FROM pg_attribute WHERE attrelid = $1 AND attnum = adnum)`, table).Scan(&hashes)
 	if err == nil {
 		_, err = conn.Exec(ctx, "SET LOCAL TimeZone = "+pg.QuoteLiteral(timeZone))
