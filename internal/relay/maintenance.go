@@ -56,7 +56,7 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 			return err
 		}
 		log.EndObsoleteSegment(deleteBefore)
-		floor := log.GetFloorAt(m.store.LimitFloor(deleteBefore))
+		floor := log.GetFloorAt(m.store.LimitFloor(log.GetFloorAt(deleteBefore)))
 		m.slots.SaveLocalCopy(floor)
 		if deleteErr := log.DeleteBefore(floor); !errors.Is(deleteErr, changelog.ErrClosed) {
 			err = errors.Join(err, deleteErr)

@@ -73,6 +73,7 @@ func (s *Store) CommitCheckpoint(checkpoint *decode.Checkpoint, fingerprint wal.
 		return err
 	}
 	s.setOpen(s.GetLog(), s.GetDecoder(), checkpoint.Position)
+	s.createReserve()
 	return s.removeFallbacks(func(fallback pg.Position) bool { return !slices.Contains(required, fallback) })
 }
 

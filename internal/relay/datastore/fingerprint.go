@@ -24,14 +24,6 @@ func (s *Store) GetWALStart(checkpointLSN pg.LSN) pg.LSN {
 	return cmp.Or(s.GetMetadata().FindFingerprint(checkpointLSN).StartLSN, checkpointLSN)
 }
 
-// LimitFloor lowers a floor of the log to the last stored fingerprint. After a restart, FindFork discards the entries above that.
-func (s *Store) LimitFloor(floor pg.LSN) pg.LSN {
-	if stored := s.GetMetadata().Fingerprints; len(stored) > 0 {
-		return min(floor, stored[len(stored)-1].EndLSN)
-	}
-	return floor
-}
-
 // RecordFingerprint must receive the fingerprint of WAL before the log receives its entries.
 func (s *Store) RecordFingerprint(fingerprint wal.Fingerprint) {
 	s.mutex.Lock()

@@ -1,0 +1,56 @@
+#!/usr/bin/env bash
+# Promise: R2, R4: segments go once all slots pass them, and a relay continues when that frees its disk.
+# Trigger: another process fills the only relay's disk once, after the change log has begun a segment and before the next checkpoint.
+#   The subscriber confirms all 3 MiB of the log. CONTROL=1 removes that process's file.
+# Expected: the relay deletes the confirmed segments and continues.
+# Actual: it keeps them and stays stalled.
+# Cause: LimitFloor in internal/relay/datastore/fingerprint.go keeps the segments until a checkpoint stores its fingerprint, and
+#   reopenStore in internal/relay/replicate.go attempts none while the disk is full.
+if [ -z "${IN_MOUNT_NAMESPACE:-}" ]; then IN_MOUNT_NAMESPACE=1 exec unshare --mount bash "$0" "$@"; fi
+. "$(dirname "$0")/../lib.sh"
+mkdir relay && mount -t tmpfs -o size=64m,mode=700 tmpfs relay || fail_setup "mount the relay's volume"
+trap 'umount --lazy "$WORK_DIRECTORY/relay"; remove_resources' EXIT
+get_relay_field() { "$PGFANOUT" status --json | jq -r ".relays[0].$1"; }
+has_reached_lsn() { has_result "$PUBLISHER_PORT" "SELECT '$(get_relay_field "$1")'::pg_lsn >= '$2'" t; }
+has_metadata_error() { get_relay_field error | grep -q metadata; }
+# fill_volume waits for two new segments, and then takes all space.
+fill_volume() {
+  exec python3 - <<'PYTHON'
+import glob, os, time
+descriptor = os.open("relay/filler", os.O_WRONLY | os.O_CREAT)
+initial_paths = set(glob.glob("relay/log/*.segment"))
+while len(set(glob.glob("relay/log/*.segment")) - initial_paths) < 2 or not os.path.exists("inserted"):
+    time.sleep(0.005)
+time.sleep(0.2)
+while True:
+    try:
+        os.write(descriptor, bytes(1 << 20))
+    except OSError:
+        break
+PYTHON
+}
+free_volume() { kill "$filler_pid" 2>/dev/null; wait "$filler_pid" 2>/dev/null; rm relay/filler inserted; }
+
+start_servers autovacuum=off
+query_both "CREATE TABLE t (value bytea)"
+query_publisher "CREATE PUBLICATION p FOR TABLE t" \
+  "CREATE TABLE source AS SELECT (SELECT string_agg(sha512(int8send(i * 16::int8 + j)), '') FROM generate_series(0, 15) j) FROM generate_series(1, 500) i"
+RELAY_KEYS='segment_size = "1MiB"' start_replication
+for attempt in $(seq 11); do
+  [ "$attempt" != 11 ] || fail_setup "the volume was never filled between two checkpoints"
+  fill_volume & filler_pid=$!
+  sleep 1; touch started
+  query_publisher "INSERT INTO t VALUES ('')"
+  # The next checkpoint is due a second after this one. The last rows compress so well that their block needs no further page.
+  timeout 20 bash -c 'until [ -n "$(find relay/decoder -newer started)" ]; do sleep 0.01; done' 2>/dev/null || fail_setup checkpoint
+  lsn=$(query_publisher "DO \$\$ BEGIN FOR i IN 1..5 LOOP INSERT INTO t TABLE source; COMMIT; END LOOP; END \$\$" \
+    "SELECT pg_current_wal_lsn() - 1600000" "INSERT INTO t SELECT repeat('x', 8000)::bytea FROM generate_series(1, 70)")
+  touch inserted
+  if wait_until 3 has_metadata_error && ! has_reached_lsn checkpoint_lsn "$lsn"; then break; fi
+  free_volume
+  wait_until 20 has_reached_lsn checkpoint_lsn "$lsn" && wait_for_subscriber 20 || fail_setup "recovery after attempt $attempt"
+done
+! is_control || free_volume
+query_publisher "INSERT INTO t VALUES ('')"
+wait_until 30 wait_for_subscriber 10 || record_fault "wait failed: $(print_status)"
+exit_with_result
