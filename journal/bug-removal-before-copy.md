@@ -22,7 +22,7 @@ The applier can itself ask for the omission, before an operator runs DDL that wo
 
 **Regressions of the first version,** from an independent test of it, by a model (`removal/`). The first three now count as the third case.
 
-- An UPDATE that moved a row into the last filter became an INSERT beside the row's old version.
+- An UPDATE that moved a row into the last filter became an INSERT beside the row's old version. So did a move between partitions (`recovery/moved_row_is_duplicated_in_removed_root`).
 - A change could conflict with a row outside that filter, without a printed remedy.
 - A TRUNCATE was sent without the copied table that references it.
 - A rename counted as the third case, which stopped a blue-green swap whose former table was written and then unpublished.

@@ -111,6 +111,8 @@ type entryDetails struct {
 	committedSlice *slice
 	fills          map[fillKey]string // the values already sent
 	awaitedFills   map[fillKey]bool   // the columns that the subscriber adds only at their Fill message
+	// outdatedRoot keeps a row whose DELETE was rejected, which may be the first half of a move between partitions.
+	outdatedRoot *Table
 	// deferredTargets has the results of orderCreatedRows.
 	deferredTargets map[pg.OID]bool
 	keptSources     map[pg.OID]*keptSource

@@ -55,10 +55,16 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 	if err != nil {
 		return f.failEvaluation(dst, r, err)
 	}
+	if isMatch && kind == entry.MessageInsert && f.details.outdatedRoot == r.target {
+		return f.failChange(dst, r, r.wrapError(errUnknownOldRow)), nil
+	}
 	if isMatch {
 		return f.passRow(dst, r, message)
 	}
 	if kind == entry.MessageDelete {
+		if r.target.IsPartitioned && r.mayStoreRejectedRow(tuple) {
+			f.details.isUsed, f.details.outdatedRoot = true, r.target
+		}
 		return f.reportRejectedChange(dst, r, message)
 	}
 	return dst, nil
