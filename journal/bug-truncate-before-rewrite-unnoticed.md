@@ -24,3 +24,10 @@ That comparison also blocks for rows that a local DELETE or UPDATE or a `skip` h
 
 **Limits.** A table with `REPLICA` or `ALWAYS` triggers or rules, or one that the applier's role cannot read, is not compared. Only boolean, integer, `numeric`, `uuid`, date and timestamp
 columns are hashed, and text if the encodings are equal. The subscriber's own rows can fill a bucket. While the comparison keeps failing, as without a publisher, it is retried, but no longer delays `wait`.
+
+**Found afterwards** by an independent test of this fix, by a model (the scripts in `maintenance`).
+
+- An owner who changed a column's type or the name's relation during the publisher's scan ran a function as the applier. The count now locks the table, checks its description again, and is rolled back.
+  By reading, the lock does not exclude a rename of the schema between that check and the query.
+- An old open transaction excluded all later rows from the last count, which now uses the whole snapshot. A foreign partition failed the scan, which now reads the leaves.
+- Open: a pool of 6 has no connection for the comparison (`small_pool_never_compares_rewritten_table`), and a row that `skip` has kept blocks after a rewrite (`rewrite_after_skip_blocks`).

@@ -3,7 +3,6 @@ package apply
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -16,9 +15,6 @@ import (
 )
 
 const maxVerificationRetryDelay = 5 * time.Minute
-
-// errComparisonOutdated reports DDL or a copy during a comparison.
-var errComparisonOutdated = errors.New("it was altered or copied during the comparison")
 
 // rewriteVerifier compares with the publisher the tables for which the fileChecker can neither prove nor exclude a
 // TRUNCATE, because a rewrite has left no earlier row version. It changes no row, and the stream continues.
@@ -96,23 +92,18 @@ func (v rewriteVerifier) hasMissingRows(conn *pgx.Conn, table store.UnverifiedTa
 			return false, err
 		}
 	}
-	actual, err := table.ReadHistogram(v.ctx, conn, expected.ColumnNames)
+	actual, err := v.store.ID.ReadHistogram(v.ctx, conn, v.encoding, table, expected.ColumnNames)
 	if err != nil || actual == nil || !actual.IsBelow(expected.Histogram, expected.Histogram) {
 		return false, err
 	}
 	isCopying := v.files.progress.isCopying()
-	currentTables, err := v.store.ID.ListUnverifiedTables(v.ctx, conn, v.encoding)
-	if err != nil {
-		return false, err
-	}
-	request.XIDHorizon = expected.XIDHorizon
+	request.XIDHorizon, request.RunningXIDs = expected.XIDHorizon, expected.RunningXIDs
 	unchanged, err := v.files.relay.getClient().ReadHistogram(v.ctx, request)
 	if err != nil {
 		return false, err
 	}
-	if isCopying || !slices.Equal(unchanged.ColumnNames, expected.ColumnNames) ||
-		!slices.ContainsFunc(currentTables, func(current store.UnverifiedTable) bool { return reflect.DeepEqual(current, table) }) {
-		return false, errComparisonOutdated
+	if isCopying || !slices.Equal(unchanged.ColumnNames, expected.ColumnNames) {
+		return false, store.ErrComparisonOutdated
 	}
 	return actual.IsBelow(expected.Histogram, unchanged.Histogram), nil
 }

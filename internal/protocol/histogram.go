@@ -17,8 +17,9 @@ type HistogramRequest struct {
 	SlotRequest
 	Table   TableName         `json:"table"`
 	Columns []HistogramColumn `json:"columns"`
-	// XIDHorizon, unless 0, selects the row versions that earlier transactions have written.
-	XIDHorizon pg.XID `json:"xid_horizon"`
+	// XIDHorizon, unless 0, selects the row versions that earlier transactions have written, except those of RunningXIDs.
+	XIDHorizon  pg.XID  `json:"xid_horizon"`
+	RunningXIDs []int64 `json:"running_xids"`
 }
 
 // HistogramColumn is a column of the subscriber. It is hashed if it is published with the same type.
@@ -32,8 +33,9 @@ type HistogramColumn struct {
 type HistogramResponse struct {
 	ColumnNames []string               `json:"column_names"` // the hashed columns
 	Histogram   rowhistogram.Histogram `json:"histogram"`
-	// All transactions below XIDHorizon had ended before the rows were counted.
-	XIDHorizon pg.XID `json:"xid_horizon"`
+	// All transactions below XIDHorizon, except RunningXIDs, had ended before the rows were counted.
+	XIDHorizon  pg.XID  `json:"xid_horizon"`
+	RunningXIDs []int64 `json:"running_xids"`
 	// EndLSN follows the commits of all counted rows.
 	EndLSN pg.LSN `json:"end_lsn"`
 }

@@ -2,6 +2,9 @@ package store
 
 import (
 	"context"
+	"errors"
+	"reflect"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -57,19 +60,39 @@ func (id ID) FinishVerification(ctx context.Context, conn *pgx.Conn, table Unver
 	return err
 }
 
+// ErrComparisonOutdated reports DDL or a copy during the comparison of an UnverifiedTable.
+var ErrComparisonOutdated = errors.New("it was altered or copied during the comparison")
+
 // ReadHistogram returns nil if the applier's role cannot read all rows of the table.
-func (t UnverifiedTable) ReadHistogram(ctx context.Context, conn *pgx.Conn, columnNames []string) (histogram rowhistogram.Histogram, err error) {
-	script := "DECLARE histogram CURSOR FOR " + rowhistogram.BuildQuery(columnNames, t.Name.Quote()) + "; SELECT 1::pg_catalog.int8"
-	err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) (err error) {
-		var isOpen bool
-		if err = conn.QueryRow(ctx, "SELECT pgfanout.query_table($1::oid, $2) IS NOT NULL", t.OID, script).Scan(&isOpen); isOpen {
-			rows, _ := conn.Query(ctx, "FETCH ALL FROM histogram", pgx.QueryExecModeExec) // Collect returns the error
-			histogram, err = rowhistogram.Collect(rows)
-		}
-		return err
-	})
+func (id ID) ReadHistogram(ctx context.Context, conn *pgx.Conn, publisherEncoding string, table UnverifiedTable, columnNames []string) (rowhistogram.Histogram, error) {
+	tx, err := conn.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer tx.Rollback(ctx)
+	histogram, err := id.queryHistogram(ctx, conn, publisherEncoding, table, columnNames)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return nil, nil
 	}
 	return histogram, err
+}
+
+// queryHistogram fetches as the applier's role, so it first proves under a lock that the names still select the table and built-in types.
+func (id ID) queryHistogram(ctx context.Context, conn *pgx.Conn, publisherEncoding string, table UnverifiedTable, columnNames []string) (rowhistogram.Histogram, error) {
+	if _, err := conn.Exec(ctx, "LOCK TABLE "+table.Name.Quote()+" IN ACCESS SHARE MODE"); err != nil {
+		return nil, err
+	}
+	tables, err := id.ListUnverifiedTables(ctx, conn, publisherEncoding)
+	if err != nil {
+		return nil, err
+	} else if !slices.ContainsFunc(tables, func(current UnverifiedTable) bool { return reflect.DeepEqual(current, table) }) {
+		return nil, ErrComparisonOutdated
+	}
+	script := "DECLARE histogram CURSOR FOR " + rowhistogram.BuildQuery(columnNames, table.Name.Quote()) + "; SELECT 1::pg_catalog.int8"
+	var isOpen bool
+	if err := conn.QueryRow(ctx, "SELECT pgfanout.query_table($1::oid, $2) IS NOT NULL", table.OID, script).Scan(&isOpen); !isOpen {
+		return nil, err
+	}
+	rows, _ := conn.Query(ctx, "FETCH ALL FROM histogram", pgx.QueryExecModeExec) // Collect returns the error
+	return rowhistogram.Collect(rows)
 }

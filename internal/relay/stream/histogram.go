@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -62,14 +63,22 @@ func queryHistogram(ctx context.Context, conn *pgx.Conn, state *schema.State, ta
 			response.ColumnNames = append(response.ColumnNames, described.Name)
 		}
 	}
-	source, err := target.BuildSource(ctx, conn)
+	buildSource := target.BuildSource
+	if canRead, err := publisher.CanReadDirectly(ctx, conn, target.GetSourceOIDs()); err != nil {
+		return response, err
+	} else if canRead && target.IsPartitioned {
+		buildSource = target.BuildUnionSource
+	}
+	source, err := buildSource(ctx, conn)
 	if err != nil {
 		return response, err
 	}
 	if request.XIDHorizon != 0 {
-		source += fmt.Sprintf(" AND age(xmin) > age('%d'::xid)", request.XIDHorizon)
+		source += fmt.Sprintf(" AND age(xmin) > age('%d'::xid) AND xmin <> ALL (string_to_array('%s', ' ')::xid[])",
+			request.XIDHorizon, strings.Trim(fmt.Sprint(request.RunningXIDs), "[]"))
 	}
-	if err = conn.QueryRow(ctx, "SELECT pg_snapshot_xmin(pg_current_snapshot())::xid::text::int8").Scan(&response.XIDHorizon); err != nil {
+	const snapshotSQL = "SELECT pg_snapshot_xmax(s)::xid::text::int8, ARRAY(SELECT pg_snapshot_xip(s)::xid::text::int8) FROM pg_current_snapshot() s"
+	if err = conn.QueryRow(ctx, snapshotSQL).Scan(&response.XIDHorizon, &response.RunningXIDs); err != nil {
 		return response, err
 	}
 	confinement, err := publisher.ChooseConfinement(ctx, conn, target.Table.OID)
