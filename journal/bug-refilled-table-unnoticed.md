@@ -17,8 +17,8 @@ would stop at `pg_repack`, which inserts all rows again.
 
 **Cost.** A table without updates and deletes that is set `UNLOGGED` and `LOGGED` between two checks now needs `accept_table`.
 
-**Fixed later** by [a comparison with the publisher](bug-truncate-before-rewrite-unnoticed.md). A `TRUNCATE` that new rows and a rewrite follow between two checks leaves the same files and rows as a local `DELETE` and that rewrite
-(`truncate_then_refill_and_rewrite_goes_unnoticed`). In a table that has updates or deletes and no index, so do new rows and `ANALYZE`.
+**Open.** A `TRUNCATE` that new rows and a rewrite follow between two checks leaves the same files and rows as a local `DELETE` and that rewrite
+(`truncate_then_refill_and_rewrite_goes_unnoticed`). In a table that has updates or deletes and no index, so do new rows and `ANALYZE`. Only `verify` finds those.
 
 **Further attempt,** in plain SQL on PostgreSQL 18. `n_tup_ins - n_ins_since_vacuum` grows at a `VACUUM` or `TRUNCATE`, and survives a rewrite: it went from 0 to 1,000
 when another session inserted the new row. It stayed 0 when the truncating session did so at once, as the script does, so it was not built.
@@ -29,3 +29,15 @@ was a loss if it had less than half of the rows that later deletes leave, and no
 - A reload of as many rows still went unnoticed, as a second script showed. By design, so did any table that receives deletes.
 - Sessions report their deletes late, so by reading, a large local DELETE and an `ALTER TABLE` could stop a correct subscription.
 - Every check read up to 128 more blocks, and with `track_counts = off` the first version rewrote its record each time.
+
+**Second attempt that was built and undone** (78a7cfe5, 3d600951). A new file without a row version from before the last check made the applier compare the table with the publisher,
+through the relay and beside the stream. Both servers counted their rows in 65,536 hash buckets, and a deficit of unchanged rows blocked the subscription. That passed the script, its
+variant and a reload of as many rows. An independent test of it, by a model, found five faults. Three were corrected: an owner's function ran as the applier, and an old open transaction or a
+foreign partition hid the loss. It was undone for the rest, which was worse than the bug:
+
+- After `skip` had kept a local row, a plain rewrite blocked the subscription. `maintenance/rewrite_after_skip_blocks` keeps that from returning.
+- The documented pool of 6 had no connection for it, so `wait` stalled for 27 s.
+- By reading, the owner of a schema could still redirect the applier's query with a rename.
+- Each `pg_repack` of a subscriber scanned the publisher's table, and yet a trigger, a lock or any failure of the scan let `wait` succeed.
+
+An automatic copy instead would delete the subscriber's own rows.

@@ -2,7 +2,6 @@ package apply
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -30,8 +29,6 @@ type fileChecker struct {
 	changes       target.ChangeTracker
 	// mayClassifyPartitions is set once a session has run excludeLocalPartitions.
 	mayClassifyPartitions bool
-	// hasUnverifiedTables starts the rewriteVerifier. No wait succeeds until that has a result, or hasVerificationFailed.
-	hasUnverifiedTables, hasVerificationFailed atomic.Bool
 }
 
 // checkTables calls progress.startCheck, unless the last check is too recent.
@@ -61,14 +58,6 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 	}
 	if err != nil {
 		return err
-	}
-	hasUnverifiedTables, err := id.HasUnverifiedTables(ctx, conn)
-	if err != nil {
-		return err
-	}
-	// A result that arrived during this check is only in the next.
-	if wasUnverified := c.hasUnverifiedTables.Swap(hasUnverifiedTables); (wasUnverified || hasUnverifiedTables) && !c.hasVerificationFailed.Load() {
-		c.progress.cancelCheck()
 	}
 	c.progress.setMissingRows(cause)
 	c.nextCheckTime = time.Now().Add(min(fileCheckPauseFactor*time.Since(startTime), maxFileCheckPause))
@@ -117,13 +106,6 @@ func (e tableNamer) acceptReleasedNames() error {
 		}
 	}
 	return err
-}
-
-// cancelCheck undoes startCheck.
-func (p *statusTracker) cancelCheck() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.checkTimes.checkStartedAfter = p.checkTimes.checkedAfter
 }
 
 // setMissingRows records the result of a fileChecker, which is nil if all tables are complete.

@@ -18,7 +18,6 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -336,7 +335,6 @@ func (s *session) startCopyStep(loader *stagingLoader) error {
 func (s *session) startMonitor(connector *connector, tables *tableCache) func(*order.Batch) {
 	cleanups := make(chan order.Cleanup, 16)
 	s.group.startTask((&monitor{connector: connector, progress: s.progress, files: &s.files, tables: tables, cleanups: cleanups, restarts: &s.restarts}).runChecks)
-	s.group.startTask(rewriteVerifier{connector: connector, files: &s.files, failures: task.NewFailureLog(s.logger, "compare a rewritten table with the publisher")}.runVerifications)
 	s.group.startTask(func() error { return s.subscriberTimeline.watchPromotions(s.group.ctx, s.progress) })
 	return func(batch *order.Batch) {
 		s.progress.applyBatch(batch)

@@ -6,8 +6,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"pgfanout/internal/base/sqlconn"
 )
 
 // guardSQL terminates the backends that match a condition when DDL waits for one of their table locks, because all
@@ -39,8 +37,9 @@ func GuardCopy(ctx context.Context, conn *pgx.Conn) error {
 }
 
 func runGuard(ctx context.Context, conn *pgconn.PgConn, condition string) error {
-	// This ends the loop when its client is gone.
-	if err := conn.Exec(ctx, sqlconn.ConnectionCheckSQL).Close(); err != nil {
+	// This setting ends the loop when its client is gone. A server on Windows rejects it.
+	const setupSQL = `DO $$ BEGIN SET client_connection_check_interval = '150ms'; EXCEPTION WHEN invalid_parameter_value THEN END $$`
+	if err := conn.Exec(ctx, setupSQL).Close(); err != nil {
 		return err
 	}
 	return conn.Exec(ctx, fmt.Sprintf(guardSQL, condition)).Close()

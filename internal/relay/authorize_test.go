@@ -105,7 +105,6 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 			"verdicts":  getError(client.GetVerdicts(ctx, protocol.VerdictRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"roots":     getError(client.DescribeRoots(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"targets":   getError(client.ListTargets(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
-			"histogram": getError(client.ReadHistogram(ctx, protocol.HistogramRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"origins":   getError(client.GetOrigins(ctx, "other")),
 			"sequences": getError(client.GetSequences(ctx, "other")),
 			"drop":      client.DropSlot(ctx, "other"),

@@ -65,7 +65,6 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathVerdicts:     newOperationHandler(s, operation.findVerdicts),
 		"POST " + protocol.PathOrigins:      newOperationHandler(s, operation.readOrigins),
 		"POST " + protocol.PathSequences:    newOperationHandler(s, operation.readSequences),
-		"POST " + protocol.PathHistogram:    newOperationHandler(s, operation.readHistogram),
 		"POST " + protocol.PathPrimary:      s.handlePrimary,
 		"GET " + protocol.PathStatus:        s.handleStatus,
 		"GET " + protocol.PathData:          s.handleData,

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Promise: D6, T4 (VACUUM FULL has no effect; only a dropped, replaced or truncated table blocks the subscription).
 # Trigger: a queue table is filled and emptied continuously, and the subscriber runs VACUUM (FULL, ANALYZE) on it, as vacuumdb -f -z does.
-#   CONTROL=1 omits ANALYZE.
+#   CONTROL=1 omits ANALYZE. With VARIANT=keyless, the table has no index.
 # Expected: the subscription streams, and wait succeeds.
 # Actual: blocked permanently, because the table "was truncated". No row is missing.
 # Cause: pgfanout.was_truncated (internal/apply/store/functions/table_files.sql) accepts a table that deletes have emptied only if
@@ -9,6 +9,7 @@
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE outbox (id int PRIMARY KEY, payload text)"
+[ "${VARIANT:-}" != keyless ] || query_both "ALTER TABLE outbox DROP CONSTRAINT outbox_pkey, REPLICA IDENTITY FULL"
 query_publisher "CREATE PUBLICATION p FOR TABLE outbox" || fail_setup "publication"
 start_replication
 VACUUM_OPTIONS="FULL, ANALYZE"; is_control && VACUUM_OPTIONS=FULL

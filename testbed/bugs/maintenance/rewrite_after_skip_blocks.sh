@@ -3,9 +3,7 @@
 # Trigger: skip keeps the subscriber's version of one row. Later, the subscriber adds a column with a volatile default (VARIANT=vacuum: runs
 #   VACUUM FULL while the applier is stopped). CONTROL=1 omits the conflict.
 # Expected: the subscription streams, and wait succeeds, as before the rewrite.
-# Actual: blocked, because the table "was truncated or edited". The printed remedy overwrites the kept row. After accept_table, the next rewrite blocks again.
-# Cause: hasMissingRows (internal/apply/rewritecheck.go) takes any different row as a TRUNCATE. In a new session, check_table_files
-#   (store/functions/table_files.sql) looks for rows that precede the row of table_files, which a table that the stream has filled may lack.
+# Fault: blocked, if a check for a local TRUNCATE takes any row that differs from the publisher's as a loss.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, amount int)"

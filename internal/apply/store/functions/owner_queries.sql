@@ -10,9 +10,13 @@ CREATE OR REPLACE FUNCTION pgfanout.has_planned_code(queried regclass) RETURNS b
             WHEN 'pg_operator'::regclass THEN (SELECT prolang NOT IN (12, 13) FROM pg_proc WHERE oid = (SELECT oprcode FROM pg_operator WHERE oid = refobjid)) END))
 $$;
 
--- Like query_as_owner. If the owner has no executor or may not read all rows, the applier's role does, unless has_planned_code.
-CREATE OR REPLACE FUNCTION pgfanout.query_table(queried regclass, query text, OUT result bigint) LANGUAGE plpgsql AS $$
+-- Whether a query of a table returns a row. It uses query_as_owner, and keeps no lock. If the owner has no executor or may not
+-- read all rows, the applier's role does, unless has_planned_code; without an executor the result is then true.
+CREATE OR REPLACE FUNCTION pgfanout.has_matching_rows(queried regclass, query text) RETURNS boolean LANGUAGE plpgsql SET enable_seqscan = on AS $$
+DECLARE
+    result bigint;
 BEGIN
+    query := 'SELECT pg_catalog.count(*) WHERE EXISTS (' || query || ')';
     BEGIN
         IF pg_has_role((SELECT relowner FROM pg_class WHERE oid = queried), current_user, 'USAGE') AND pgfanout.has_planned_code(queried) THEN
             result := pgfanout.execute_with_user_search_path(query, true);
@@ -25,14 +29,6 @@ BEGIN
     IF result IS NULL AND NOT pgfanout.has_planned_code(queried) THEN
         EXECUTE query INTO result;
     END IF;
-END $$;
-
--- Whether a query of a table returns a row, or true if query_table cannot run it. It keeps no lock.
-CREATE OR REPLACE FUNCTION pgfanout.has_matching_rows(queried regclass, query text) RETURNS boolean LANGUAGE plpgsql SET enable_seqscan = on AS $$
-DECLARE
-    result bigint;
-BEGIN
-    result := pgfanout.query_table(queried, 'SELECT pg_catalog.count(*) WHERE EXISTS (' || query || ')');
     RAISE SQLSTATE 'PF100' USING MESSAGE = 'release the locks';
 EXCEPTION WHEN SQLSTATE 'PF100' THEN
     RETURN result IS DISTINCT FROM 0;

@@ -28,6 +28,12 @@ EXCEPTION WHEN raise_exception OR lock_not_available OR syntax_error_or_access_r
     RETURN has_rows;
 END $$;
 
+-- The number of VACUUM and ANALYZE runs, which overwrite reltuples. VACUUM FULL is not among them.
+CREATE OR REPLACE FUNCTION pgfanout.count_maintenance(leaf oid) RETURNS bigint LANGUAGE sql STABLE AS $$
+    SELECT CASE WHEN current_setting('track_counts')::boolean THEN
+        pg_stat_get_vacuum_count(leaf) + pg_stat_get_autovacuum_count(leaf) + pg_stat_get_analyze_count(leaf) + pg_stat_get_autoanalyze_count(leaf) END
+$$;
+
 -- A text that changes whenever ALTER TABLE gives the table a new file.
 CREATE OR REPLACE FUNCTION pgfanout.describe_layout(leaf oid) RETURNS text LANGUAGE sql STABLE AS $$
     SELECT ROW(relam, reltablespace, relpersistence, (SELECT sum(xmin::text::int8) FROM pg_attribute WHERE attrelid = leaf AND attnum > 0))::text
@@ -53,33 +59,34 @@ CREATE OR REPLACE FUNCTION pgfanout.has_truncation_files(leaf oid) RETURNS boole
     FROM pg_class heap, LATERAL (SELECT ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = leaf AND indislive)) listed (indexes) WHERE heap.oid = leaf
 $$;
 
--- Whether a leaf has a row that is older than horizon_xid, or NULL if it cannot be read at once. VACUUM FULL and CLUSTER keep the XIDs of the rows.
-DROP FUNCTION IF EXISTS pgfanout.has_earlier_rows(regclass, regclass);
-CREATE OR REPLACE FUNCTION pgfanout.has_earlier_rows(root regclass, leaf regclass, horizon_xid xid) RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+-- Whether a leaf has a row that is older than its file, or NULL if it cannot be read at once. VACUUM FULL and CLUSTER keep the XIDs of the rows.
+CREATE OR REPLACE FUNCTION pgfanout.has_earlier_rows(root regclass, leaf regclass) RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 BEGIN
     RETURN pgfanout.has_partition_rows(root, leaf, format('pg_catalog.age(xmin) NOT BETWEEN -1000000 AND pg_catalog.age(%L::pg_catalog.xid)',
-        horizon_xid), 10000);
+        (SELECT xmin FROM pg_class WHERE oid = leaf)), 10000);
 EXCEPTION WHEN lock_not_available OR syntax_error_or_access_rule_violation THEN
     RETURN NULL;
 END $$;
 
--- Whether a leaf whose file has changed was provably truncated, or NULL if that cannot be decided at once. TRUNCATE resets
+-- Whether a leaf whose file has changed was truncated, or NULL if that cannot be decided at once. TRUNCATE resets
 -- reltuples to -1. Any VACUUM or ANALYZE directly after it sets 0, as does a rewrite of a table that deletes have emptied.
 DROP FUNCTION IF EXISTS pgfanout.was_truncated(pgfanout.table_files, boolean, boolean);
 CREATE OR REPLACE FUNCTION pgfanout.was_truncated(stored pgfanout.table_files, has_recent_deletes boolean, is_filled boolean, has_recent_updates boolean)
 RETURNS boolean LANGUAGE sql AS $$
     SELECT CASE WHEN has_same_layout AND (reltuples < 0 OR pgfanout.has_truncation_files(oid)) THEN stored.has_rows IS NOT FALSE OR is_filled IS TRUE
-        WHEN stored.has_rows IS FALSE OR has_deletes THEN false
+        WHEN stored.has_rows IS FALSE THEN false
+        WHEN has_deletes AND (NOT has_same_layout OR stored.maintenance_count = pgfanout.count_maintenance(oid)) THEN false
+        -- With an index, has_truncation_files has found a rewrite, and the stream's deletes explain that it is empty.
+        WHEN has_recent_deletes AND EXISTS (SELECT FROM pg_index WHERE indrelid = stored.leaf_oid AND indislive) THEN false
         WHEN has_same_layout AND reltuples = 0 THEN true
-        WHEN has_same_layout AND stored.has_rows AND (has_recent_updates OR pg_stat_get_tuples_updated(oid) > 0) IS NOT TRUE AND current_setting('track_counts')::boolean
-            THEN NOT pgfanout.has_earlier_rows(stored.table_oid, oid, pg_class.xmin)
+        WHEN has_same_layout AND stored.has_rows AND (has_deletes OR has_recent_updates OR pg_stat_get_tuples_updated(oid) > 0) IS NOT TRUE AND current_setting('track_counts')::boolean
+            THEN NOT pgfanout.has_earlier_rows(stored.table_oid, oid)
         ELSE NOT pgfanout.probe_rows(oid) END
     FROM pg_class, LATERAL (SELECT pgfanout.describe_layout(oid) = stored.layout, has_recent_deletes OR pg_stat_get_tuples_deleted(oid) > 0) compared (has_same_layout, has_deletes)
     WHERE oid = stored.leaf_oid
 $$;
 
 -- Updates pgfanout.table_files, and returns the tables that have lost rows. Their names are in UTF-8.
--- A table whose new file has no row from before the last check may have been truncated, and enters pgfanout.unverified_tables.
 -- The arrays have the tables that the stream can have emptied, filled and updated since their last probe.
 DROP FUNCTION IF EXISTS pgfanout.check_table_files(bigint), pgfanout.check_table_files(bigint, oid[], oid[]);
 CREATE OR REPLACE FUNCTION pgfanout.check_table_files(id bigint, recently_deleted_oids oid[] DEFAULT NULL, filled_oids oid[] DEFAULT NULL, updated_oids oid[] DEFAULT NULL)
@@ -91,11 +98,7 @@ DECLARE
     actual pgfanout.table_files;
     successor oid;
     has_lost_rows boolean;
-    has_earlier_rows boolean;
     restored_truncated_oids oid[];
-    -- The session's earlier checks have seen the files of all transactions below this setting. An idle check must write nothing.
-    horizon_setting constant text := 'pgfanout.checked_xid_' || to_hex(id);
-    next_horizon_xid xid := pg_snapshot_xmin(pg_current_snapshot())::xid;
     locked_oids oid[];
 BEGIN
     PERFORM set_config('synchronous_commit', 'off', true);
@@ -113,8 +116,6 @@ BEGIN
     -- One snapshot shows an applier's DDL together with its row in accepted_tables.
     FOR pair IN WITH accepted AS (DELETE FROM pgfanout.accepted_tables
             WHERE table_oid IN (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = id) RETURNING table_oid),
-        verified AS (DELETE FROM pgfanout.unverified_tables u WHERE subscription_id = id AND (table_oid IN (TABLE accepted)
-            OR NOT EXISTS (SELECT FROM pgfanout.table_files f WHERE f.subscription_id = id AND f.table_oid = u.table_oid))),
         accepted_leaves AS (SELECT leaf_oid FROM pgfanout.table_files WHERE subscription_id = id AND table_oid IN (TABLE accepted))
         SELECT s.file AS stored, a AS actual, leaf_oid IN (TABLE accepted_leaves) AS is_accepted
         FROM (SELECT f AS file, recorded_oid, leaf_oid FROM pgfanout.table_files f WHERE subscription_id = id) s
@@ -143,18 +144,7 @@ BEGIN
                 AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = stored.namespace_name));
             has_lost_rows := stored.is_truncated OR CASE WHEN stored.file_node <> actual.file_node THEN pgfanout.was_truncated(stored, stored.recorded_oid = ANY (recently_deleted_oids),
                 stored.recorded_oid = ANY (filled_oids), stored.recorded_oid = ANY (updated_oids)) ELSE false END;
-            has_earlier_rows := true;
-            IF NOT has_lost_rows AND stored.file_node <> actual.file_node AND (stored.has_rows IS NOT FALSE OR stored.recorded_oid = ANY (filled_oids))
-                AND NOT EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = id AND table_oid = stored.table_oid) THEN
-                has_earlier_rows := pgfanout.has_earlier_rows(stored.table_oid, stored.leaf_oid, coalesce(nullif(current_setting(horizon_setting, true), '')::xid,
-                    (SELECT xmin FROM pgfanout.table_files WHERE (subscription_id, recorded_oid, leaf_oid) = (id, stored.recorded_oid, stored.leaf_oid))));
-            END IF;
-            IF has_lost_rows IS NULL OR has_earlier_rows IS NULL THEN
-                next_horizon_xid := NULL;
-                CONTINUE;
-            ELSIF NOT has_earlier_rows THEN
-                INSERT INTO pgfanout.unverified_tables VALUES (id, stored.table_oid) ON CONFLICT (subscription_id, table_oid) DO UPDATE SET subscription_id = id;
-            END IF;
+            CONTINUE WHEN has_lost_rows IS NULL;
             cause := CASE
                 WHEN successor <> stored.recorded_oid THEN (SELECT 'it was created again'
                     WHERE NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = id AND table_oid = successor))
@@ -180,18 +170,15 @@ BEGIN
         UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND recorded_oid = ANY (restored_truncated_oids);
         RETURN QUERY SELECT * FROM pgfanout.check_table_files(id);
     END IF;
-    RETURN QUERY SELECT u.table_oid::oid, convert_to(f.namespace_name, 'UTF8'), convert_to(f.table_name, 'UTF8'), 'it was truncated or edited, and then rewritten'
-        FROM pgfanout.unverified_tables u, LATERAL (SELECT * FROM pgfanout.table_files WHERE (subscription_id, recorded_oid) = (id, u.table_oid) LIMIT 1) f
-        WHERE u.subscription_id = id AND u.has_missing_rows;
-    PERFORM set_config(horizon_setting, next_horizon_xid::text, false) WHERE next_horizon_xid IS NOT NULL;
     -- An outdated has_rows hides a loss only if it is false, so a sample of the other leaves suffices.
     WITH leaves AS (SELECT ctid AS location, leaf_oid, has_rows, (recorded_oid = ANY (recently_deleted_oids)) IS TRUE AS has_deletes
         FROM pgfanout.table_files WHERE subscription_id = id AND file_node = pg_relation_filenode(leaf_oid)),
-    probed AS MATERIALIZED (SELECT location, pgfanout.probe_rows(leaf_oid) AS result, pgfanout.describe_layout(leaf_oid) AS new_layout
+    probed AS MATERIALIZED (SELECT location, pgfanout.probe_rows(leaf_oid) AS result, pgfanout.describe_layout(leaf_oid) AS new_layout,
+            pgfanout.count_maintenance(leaf_oid) AS new_count
         FROM (SELECT * FROM leaves WHERE has_rows IS NOT TRUE UNION ALL (SELECT * FROM leaves WHERE has_rows AND NOT has_deletes ORDER BY random() LIMIT 16)
             UNION ALL (SELECT * FROM leaves WHERE has_rows AND has_deletes ORDER BY random() LIMIT 256)) sample)
-    UPDATE pgfanout.table_files SET has_rows = result, layout = new_layout FROM probed
-    WHERE ctid = location AND (has_rows, layout) IS DISTINCT FROM (result, new_layout)
+    UPDATE pgfanout.table_files SET has_rows = result, layout = new_layout, maintenance_count = new_count FROM probed
+    WHERE ctid = location AND (has_rows, layout, maintenance_count) IS DISTINCT FROM (result, new_layout, new_count)
         -- The probe may have read the file of a later TRUNCATE.
         AND CASE WHEN result IS NOT NULL THEN file_node = pg_relation_filenode(leaf_oid) END;
     PERFORM pgfanout.delete_dangling_records(id);
