@@ -112,7 +112,7 @@ func (e tableClaimer) requireUnwrittenMembers(change *schema.TableChange, root *
 		} else if hasRows {
 			return copier.NewRetirementGuard(e.store.ID, member.OID, root.Name).Failure
 		}
-		if root.IsReplicated || root.Ownership.State != store.ObjectProvided {
+		if !root.IsReplicated && !root.Ownership.IsOwned() {
 			continue
 		}
 		if names, err := rowRemover(e).listFilledLocalColumns(change, member, "true"); err != nil {
