@@ -1,6 +1,6 @@
 #!/bin/bash
 # L1: between encodings without a direct conversion, an applier needs more than 256 MiB plus twice the largest row.
-# VARIANT=euc has a multibyte encoding, and VARIANT=array a type that is sent as text. Each value has 150 MiB.
+# VARIANT=euc has a multibyte encoding, and VARIANT=array a type that is sent as text. VARIANT=non_ascii has no ASCII character. Each value has 150 MiB.
 # Cause: Table.finishValue and charset.ToUTF8 make several copies of each value.
 . "$(dirname "$0")/../lib.sh"
 export PGCLIENTENCODING=UTF8
@@ -13,6 +13,7 @@ start_servers
 ENCODING=WIN1252 TYPE=text VALUE="repeat('café creme', 15 * 1024 * 1024)"
 case ${VARIANT:-} in
 euc) ENCODING=EUC_JP VALUE="repeat('café noi', 15 * 1024 * 1024)" ;; # é has three bytes
+non_ascii) VALUE="repeat('€', 150 * 1024 * 1024)" ;; # € has three bytes in UTF-8
 array) TYPE='text[]' VALUE="ARRAY[$VALUE]" ;;
 esac
 set_encoding "$PUBLISHER_PORT" "$ENCODING"
