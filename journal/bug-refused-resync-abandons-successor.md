@@ -1,11 +1,13 @@
-# A refused `resync` abandons the successor of a former primary (open)
+# A refused `resync` abandoned the successor of a former primary
 
-**Found by** an independent test of relay recovery, by a model (`recovery/refused_resync_abandons_successor`).
+**Found by** an independent test of relay recovery, by a model.
 
-**Symptom.** All subscriptions stay explicitly lost when the successor returns.
+**Symptom.** All subscriptions stayed explicitly lost when the successor returned.
 
-**Cause.** `resetSlot` calls `abandonSuccessor` before it refuses a primary whose synchronous standby is absent.
+**Cause.** `resetSlot` called `abandonSuccessor` before it refused a primary whose synchronous standby is absent.
 
-**Open.** No fix was attempted. The refusal should come first.
+**Fix.** It checks the former primary's standby first. Moving the existing check would not suffice, because `UsePrimary` reaches a former primary only after the relay has accepted it.
 
-**Cost.** Nothing has changed.
+**Test.** `recovery/refused_resync_abandons_successor.sh`.
+
+**Cost.** One more commit of an empty message on the former primary.

@@ -66,6 +66,13 @@ func (a slotAdministrator) resetSlot(ctx context.Context, name string, sender ca
 		return err
 	}
 	if former := a.findSoleFormerPrimary(); former != nil {
+		// abandonSuccessor is durable, so a refusal must precede it.
+		err := a.hosts.UseFormerPrimary(ctx, former, func(ctx context.Context, conn *pgx.Conn) error {
+			return sqlconn.RequireSynchronousStandby(ctx, conn, "publisher")
+		})
+		if err != nil {
+			return fmt.Errorf("publisher %s is a former primary: %w", former.Host, err)
+		}
 		if err := a.abandonSuccessor(former, sender); err != nil {
 			return err
 		}

@@ -1,11 +1,15 @@
 package hosts
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/publisher"
 )
 
 // primaryAbsenceTimeout is the time without a primary after which a former one counts as its replacement.
@@ -15,6 +19,7 @@ const primaryAbsenceTimeout = 5 * time.Second
 type FormerPrimaryError struct {
 	Host        string
 	Incarnation pg.Incarnation
+	host        *publisher.Host
 }
 
 func (e *FormerPrimaryError) Error() string {
@@ -40,4 +45,9 @@ func (m *Monitor) FindFormerPrimary() *FormerPrimaryError {
 		}
 	}
 	return latest
+}
+
+// UseFormerPrimary is UsePrimary for a result of FindFormerPrimary, which the relay does not follow.
+func (m *Monitor) UseFormerPrimary(ctx context.Context, former *FormerPrimaryError, operation func(context.Context, *pgx.Conn) error) error {
+	return m.control.runOperation(ctx, former.host, operation)
 }

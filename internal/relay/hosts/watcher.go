@@ -91,7 +91,7 @@ func (w *watcher) observeHost(ctx context.Context, conn *pgx.Conn) (Primary, err
 	}
 	observed.History = w.history
 	if w.monitor.options.Data.IsFormerPrimary(observed) {
-		return observed, &FormerPrimaryError{Host: w.host.String(), Incarnation: status.GetIncarnation()}
+		return observed, &FormerPrimaryError{Host: w.host.String(), Incarnation: status.GetIncarnation(), host: w.host}
 	}
 	return observed, nil
 }
