@@ -1,6 +1,6 @@
 # A constraint that was dropped outside the slice blocked the table's return
 
-**Found by** a model that followed up a tester's lead.
+**Found by** a model that followed up the lead of an independent test.
 
 **Symptom.** The copy was rejected by a `CHECK`, a unique constraint or `NOT NULL` that the publisher no longer had.
 

@@ -11,5 +11,7 @@
 **Failed attempt.** A [comparison with the publisher](bug-refilled-table-unnoticed.md) decided it, and was undone.
 
 **Cost.** A `TRUNCATE` and `ANALYZE` of such a table go unnoticed if other sessions take several OIDs within the `TRUNCATE`.
+An independent test of this fix, by a model, showed that so do a `TRUNCATE` and `VACUUM (FULL, ANALYZE)` directly after a replicated DELETE, as in release 0.3.0
+(`returns/vacuum_full_hides_truncate_after_delete`, which is expected to fail). Both cases leave the same state. The fix stays, because the false stop needed only routine maintenance.
 
 **Test.** The script. `VARIANT=keyless` is expected to fail: without an index, both commands leave the same state.
