@@ -13,3 +13,5 @@ transaction has an exclusive lock on it. No fix was attempted for the others. Ea
 **Test.** `deployment/ddl_during_upgrade_stops_subscription.sh`, which is expected to fail except in its variant `truncate`.
 
 **Cost.** A check that finds a new table or partition reads the lock table once.
+
+The fixed case has its own script, `deployment/prepared_truncate_blocks_upgrade`.

@@ -20,7 +20,8 @@ The applier can itself ask for the omission, before an operator runs DDL that wo
 - Copying the departed table from the snapshot, or keeping the earlier filter in force. Both send rows from outside the slice.
 - Taking the table out of the excluded set. Its schema changes would then differ from those that the applier had asked a copy for, and it would ask forever.
 
-**Regressions of the first version,** from an independent test of it, by a model (`removal/`). The first three now count as the third case.
+**Regressions of the first version,** from an independent test of it, by a model (`update_duplicates_row_of_removed_table`, `row_entering_filter_of_removed_table_conflicts`,
+`truncate_of_removed_referenced_table_blocks_copy` and `resent_prepare_uses_uncopied_filter` in `removal/`). The first three now count as the third case.
 
 - An UPDATE that moved a row into the last filter became an INSERT beside the row's old version. So did a move between partitions (`recovery/moved_row_is_duplicated_in_removed_root`).
 - A change could conflict with a row outside that filter, without a printed remedy.
