@@ -12,3 +12,6 @@ admits a database without a position. In each of two such runs the slot was `cop
 **Test.** That script.
 
 **Cost.** None.
+
+Under heavier load, `wait` once ended with "the applier has not reported". A delayed `resync` gives the same message, because the refused applier exits after 3 s.
+The script now reports that as a failed setup, since its trigger needs a running applier.

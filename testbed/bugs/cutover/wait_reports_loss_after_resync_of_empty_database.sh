@@ -19,6 +19,7 @@ for attempt in 1 2 3; do
   wait_until 10 has_state lost || fail_setup "the empty database is not refused"
   sleep 2
   "$PGFANOUT" resync s || fail_setup resync
+  kill -0 "$APPLIER_PID" 2>/dev/null || fail_setup "the refused applier has exited before the end of resync"
   if is_control; then wait_until 20 has_state streaming; fi
   wait_for_subscriber 20 || { record_fault "attempt $attempt: $(cat wait.log)"; break; }
 done
