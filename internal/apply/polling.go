@@ -15,6 +15,5 @@ func isPollingAllowed(busyWait *bool, subscriberAddress net.Addr, coreCount int)
 	if busyWait != nil {
 		return *busyWait
 	}
-	isLocal := subscriberAddress.Network() == "unix" || config.IsLoopbackAddress(subscriberAddress.String())
-	return !isLocal || coreCount >= minPollingCoreCount
+	return !config.IsLocalAddress(subscriberAddress) || coreCount >= minPollingCoreCount
 }

@@ -114,6 +114,7 @@ func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *sto
 			return err
 		}
 		a.epoch = epoch
+		a.progress.setEpoch(epoch)
 	}
 	if err := subscriberStore.StartSession(ctx, a.epoch); err != nil {
 		return err

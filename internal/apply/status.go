@@ -11,6 +11,7 @@ import (
 
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
@@ -55,6 +56,7 @@ type statusTracker struct {
 	confirmed   progressMark // durable on the subscriber
 	total       order.Progress
 	sessionID   protocol.SessionID
+	epoch       store.Epoch
 	idleAt      time.Time // see observeBuffer
 	// sessionSequence is applied.Sequence at the start of the session.
 	sessionSequence int64

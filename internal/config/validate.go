@@ -24,6 +24,11 @@ func IsLoopbackAddress(address string) bool {
 	return err == nil && (strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback())
 }
 
+// IsLocalAddress reports whether a connection's remote address denotes a different server on each machine.
+func IsLocalAddress(address net.Addr) bool {
+	return address.Network() == "unix" || IsLoopbackAddress(address.String())
+}
+
 // validator checks the values of a decoded file.
 type validator struct {
 	*source

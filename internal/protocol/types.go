@@ -128,6 +128,8 @@ type Report struct {
 	// SessionID must be that of a StreamRequest that the relay has admitted to its current change log.
 	// Otherwise the relay discards the report's positions, which may be of another history.
 	SessionID SessionID `json:"session_id,string"`
+	// Epoch is the one that the applier has stored in its database, or 0 before that. See PrimaryRequest.Epoch.
+	Epoch int64 `json:"epoch,string,omitzero"`
 	// RestartLSN is the oldest position that the applier may still request; 0 leaves the slot's
 	// restart_lsn unchanged.
 	RestartLSN pg.LSN `json:"restart_lsn"`

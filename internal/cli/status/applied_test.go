@@ -21,3 +21,17 @@ func TestFormerPrimaryHasAppliedNothingUntilItIsAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterApplierHidesReportOfFormerOne(t *testing.T) {
+	former := relaySlot{SlotStatus: &protocol.SlotStatus{State: protocol.StateStreaming, Report: &protocol.Report{Epoch: 1, ConfirmedLSN: 20}}}
+	for _, test := range []struct {
+		state        protocol.State
+		confirmedLSN pg.LSN
+		expected     bool
+	}{{protocol.StateConflict, 10, true}, {protocol.StateDisconnected, 10, false}, {protocol.StateBlocked, 0, false}} {
+		later := relaySlot{SlotStatus: &protocol.SlotStatus{State: test.state, ReportAge: 1, Report: &protocol.Report{Epoch: 2, ConfirmedLSN: test.confirmedLSN}}}
+		if later.isBetterThan(former) != test.expected || former.isBetterThan(later) == test.expected {
+			t.Errorf("%+v: the other view is selected", test)
+		}
+	}
+}

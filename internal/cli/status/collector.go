@@ -29,6 +29,7 @@ type Collector struct {
 	primary         publisher.HostStatus // as last read
 	primaryTime     time.Time            // of the end of the last attempt to read it
 	isPrimaryPinned bool
+	databaseChecks  []*databaseCheck
 }
 
 // Collect returns the current report. A relay that does not answer has the state RelayUnreachable.

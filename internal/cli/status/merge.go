@@ -30,8 +30,15 @@ func (s relaySlot) isBetterThan(other relaySlot) bool {
 		return s.State == protocol.StateLost
 	case s.Report == nil || other.Report == nil:
 		return s.Report != nil || (other.Report == nil && s.ConfirmedLSN > other.ConfirmedLSN)
+	case s.Report.Epoch != other.Report.Epoch && s.hasAdmittedApplier() && other.hasAdmittedApplier():
+		return s.Report.Epoch > other.Report.Epoch // the other applier is about to exit
 	}
 	return s.ReportAge < other.ReportAge
+}
+
+// hasAdmittedApplier reports whether the report is recent, and the relay accepts its positions.
+func (s relaySlot) hasAdmittedApplier() bool {
+	return s.State != protocol.StateDisconnected && s.Report.ConfirmedLSN != 0
 }
 
 // mergeStatuses builds a report from one status for each relay of cfg.

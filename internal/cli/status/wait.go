@@ -17,6 +17,8 @@ import (
 
 const (
 	pollInterval = 25 * time.Millisecond
+	// databasePollInterval replaces pollInterval while each poll opens a connection to a subscriber.
+	databasePollInterval = 250 * time.Millisecond
 	// publisherPollInterval is the interval at which a wait looks for a restart or failover of the publisher.
 	publisherPollInterval = 2 * time.Second
 	// publisherTimeout exceeds the time for which a connection waits for a silent host of the DSN.
@@ -38,7 +40,7 @@ func (e *WaitError) Error() string {
 }
 
 // WaitForLSN returns when every configured subscription of a report has applied lsn, as checkApplied
-// defines it. It returns a *WaitError when a slot is lost, or when ctx is done.
+// defines it, in the database of its dsn if that is readable. It returns a *WaitError when a slot is lost, or when ctx is done.
 func (c *Collector) WaitForLSN(ctx context.Context, lsn pg.LSN) error {
 	return c.waitForPosition(ctx, &lsn, c.readPrimary)
 }
@@ -113,6 +115,10 @@ func (c *Collector) waitForPosition(ctx context.Context, lsn *pg.LSN, readPublis
 		pending := c.findPending(report, waitPosition{
 			lsn: *lsn, primary: c.primary, requiresCurrentPrimary: c.RequiresCurrentPrimary, maxTimeline: report.getMaxTimeline(), since: c.firstWaitTime,
 		})
+		interval := pollInterval
+		if pending == nil {
+			pending, interval = c.findDatabaseMismatch(context.WithoutCancel(ctx), report, *lsn), databasePollInterval
+		}
 		if pending == nil {
 			return nil
 		}
@@ -123,7 +129,7 @@ func (c *Collector) waitForPosition(ctx context.Context, lsn *pg.LSN, readPublis
 			c.addSubscriberState(ctx, &pending.Subscription)
 			return pending
 		}
-		time.Sleep(pollInterval)
+		time.Sleep(interval)
 	}
 }
 
