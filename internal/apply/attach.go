@@ -315,8 +315,12 @@ func (e partitionEditor) runAttachment(parent *ddl.Table, partition schema.Parti
 	} else if !isLossy {
 		rangeErr, overlapped, err := e.attachOverRetired(parent, partition.Name, confined)
 		if overlapped != nil {
-			return e.addDetachRepair(failure.New(failure.CodeSubscriberSchema, "its range in %s overlaps that of %s, which the publisher does not have there",
-				parent.Name, overlapped.Name).WithTable(child.Name), overlapped)
+			explanation := "which the publisher does not have there"
+			if e.schema.isUnlistedPartition(parent, overlapped) {
+				explanation = outdatedBoundRemedy
+			}
+			return e.addDetachRepair(failure.New(failure.CodeSubscriberSchema, "its range in %s overlaps that of %s, %s",
+				parent.Name, overlapped.Name, explanation).WithTable(child.Name), overlapped)
 		}
 		if err = cmp.Or(err, rangeErr); err == nil && unwrittenOIDs != nil {
 			return cmp.Or(tableClaimer(e).renewRetirements(unwrittenOIDs), tableClaimer(e).finishRetirements())
@@ -359,6 +363,9 @@ func (e partitionEditor) attachOverRetired(parent *ddl.Table, child schema.Table
 // mustKeepAttached reports whether overlapped may not be detached to free its range. Below an unpublished parent,
 // a partition can leave the slice before it leaves its range, and then no change lists it as a former partition.
 func (e partitionEditor) mustKeepAttached(parent, overlapped *ddl.Table) (bool, error) {
+	if e.schema.isUnlistedPartition(parent, overlapped) {
+		return true, nil
+	}
 	listing := e.schema.parents[parent.Ownership.PublisherOID]
 	isUnlisted := overlapped.Ownership.State != store.ObjectLocal && !e.schema.isListedPartition(overlapped.Name)
 	if listing != nil && !listing.change.Parent.IsPublished && isUnlisted && !e.keepsPartitions() {

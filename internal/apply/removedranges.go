@@ -16,7 +16,7 @@ import (
 )
 
 // addRangeRemedy returns err, the error of statement, or a conflict whose repair SQL gives the range of a removed partition to the
-// default partition, as on the publisher.
+// default partition, as on the publisher, or detaches an intermediate parent with an outdated bound.
 func (w *entryWriter) addRangeRemedy(statement plan.Statement, err error) error {
 	const classIntegrityViolation = "23"
 	raised, isServerError := errors.AsType[*pgconn.PgError](err)
@@ -26,7 +26,7 @@ func (w *entryWriter) addRangeRemedy(statement plan.Statement, err error) error 
 	}
 	table, rejectingSQL := statement.Table, pg.QuoteIdentifier(raised.SchemaName, raised.TableName)
 	violatesBound := raised.Routine == "ExecPartitionCheckEmitError" && statement.IsRowByRow
-	var removed *store.RemovedPartition
+	var removed, outdated *store.RemovedPartition
 	if readErr := w.tables.runWithTimeout(func(ctx context.Context) (err error) {
 		if !violatesBound {
 			removed, err = w.tables.store.FindRemovedAncestor(ctx, rejectingSQL, raised.ConstraintName, table.OID)
@@ -36,9 +36,16 @@ func (w *entryWriter) addRangeRemedy(statement plan.Statement, err error) error 
 		if err == nil {
 			removed, err = w.tables.store.FindRemovedSibling(ctx, rejectingSQL, rowSQL)
 		}
+		if err == nil && removed == nil {
+			outdated, err = w.tables.store.FindRejectingParent(ctx, rejectingSQL, rowSQL)
+		}
 		return err
-	}); readErr != nil || removed == nil {
+	}); readErr != nil || removed == nil && outdated == nil {
 		return err
+	}
+	if outdated != nil {
+		return failure.New(failure.CodeConflict, "%s (SQLSTATE %s); the cause is the range of %s, %s", raised.Message, raised.Code, outdated.NameSQL, outdatedBoundRemedy).
+			WithTable(table.Source.Name).WithRepairSQL(outdated.DetachSQL)
 	}
 	effect, repairSQL := "detaches it, so that only the detached table keeps its rows", removed.DetachSQL
 	if !violatesBound {

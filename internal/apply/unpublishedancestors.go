@@ -38,6 +38,16 @@ func (s *schemaState) findUnlistedParent(oid pg.OID) pg.OID {
 	return 0
 }
 
+// isUnlistedPartition takes two tables of the subscriber. It reports whether child is unpublished, has tables of the slice below it,
+// and is a partition of parent on the publisher.
+func (s *schemaState) isUnlistedPartition(parent, child *ddl.Table) bool {
+	parentOID := s.findUnlistedParent(child.Ownership.PublisherOID)
+	return parentOID != 0 && parent.Follows(parentOID)
+}
+
+// outdatedBoundRemedy follows the name of such a partition in an error message.
+const outdatedBoundRemedy = "whose bound is not replicated while it is unpublished; the repair SQL detaches it, so attach it with the publisher's bound afterwards"
+
 // isAboveUnpublishedParent reports whether the publisher's table oid is outside the slice, but has tables of the slice below its partitions.
 func (s *schemaState) isAboveUnpublishedParent(oid pg.OID) bool {
 	for _, parent := range s.parents {

@@ -314,7 +314,7 @@ func (d *changeDescriber) describeParentChanges(effect transition) []schema.Tabl
 			isInSlice := d.slice.byOID[childOID] != nil || d.slice.parents[childOID] != nil
 			hasUnlistedBound := later.children[childOID].Table == nil && !hasSameBound(earlierChildren[childOID], child)
 			// A subscriber does not learn when the default partition gets the range of one outside the slice.
-			if later.hiddenChildren[childOID].Table != nil || child.GetVisibleParent() == oid && !hasUnlistedBound && (isInSlice || isAboveParent[childOID] || !hasDefault) {
+			if later.hiddenChildren[childOID].Table != nil || child.GetVisibleParent() == oid && (isInSlice || isAboveParent[childOID] || !hasUnlistedBound && !hasDefault) {
 				continue
 			}
 			if !isInSlice { // its new name is outside the slice too
