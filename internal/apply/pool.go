@@ -45,7 +45,7 @@ func (p *poolLimit) lowerLimit(openWriterCount int) bool {
 }
 
 // requireSessionPooling refuses a pooler in transaction mode, which would pass the applier's locks and
-// settings to other clients. Such a pooler gives the backend of the idle conn to a second connection.
+// settings to other clients. The mode can have changed since the process's first connection.
 func requireSessionPooling(ctx context.Context, conn *pgx.Conn, subscription *config.Subscription) error {
 	if !sqlconn.IsPooled(conn.PgConn()) {
 		return nil
@@ -55,10 +55,7 @@ func requireSessionPooling(ctx context.Context, conn *pgx.Conn, subscription *co
 		return err
 	}
 	defer sqlconn.Close(second)
-	if sqlconn.GetBackendPID(second.PgConn()) == sqlconn.GetBackendPID(conn.PgConn()) {
-		return convertPoolError(sqlconn.ErrSharedBackend)
-	}
-	return nil
+	return convertPoolError(sqlconn.RequireSessionMode(ctx, conn.PgConn(), second.PgConn()))
 }
 
 // connectWithinPool opens a further connection to the server of first. It never takes the last connection

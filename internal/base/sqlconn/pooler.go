@@ -1,6 +1,7 @@
 package sqlconn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,13 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// poolProbeTimeout limits the wait for a second backend. A pooler in transaction mode has that of the first connection free.
-const poolProbeTimeout = time.Second
+const (
+	// poolProbeTimeout limits the wait for a second backend, and the start of the last round on a slow link.
+	poolProbeTimeout    = time.Second
+	poolProbeRoundCount = 32
+)
+
+var errNoSecondBackend = errors.New("a second connection gets no backend")
 
 // ErrSharedBackend reports a connection pooler in transaction mode.
 var ErrSharedBackend = errors.New("connection pooler shares one backend between connections")
@@ -30,26 +36,67 @@ func refuseSharedBackend(ctx context.Context, conn *pgconn.PgConn, connConfig *p
 	if err != nil {
 		return err
 	}
-	if pid != conn.PID() && probeBackendPID(ctx, connConfig) == pid {
-		return ErrSharedBackend
+	if pid != conn.PID() {
+		err = probePool(ctx, conn, connConfig)
 	}
-	probedPools.Store(pool, true)
-	return nil
+	if err == nil {
+		probedPools.Store(pool, true)
+	}
+	return err
 }
 
-// probeBackendPID returns the PID of a new connection's backend, or 0 if that gets none.
-func probeBackendPID(ctx context.Context, connConfig *pgconn.Config) uint32 {
-	ctx, cancel := context.WithTimeout(ctx, poolProbeTimeout)
+func probePool(ctx context.Context, conn *pgconn.PgConn, connConfig *pgconn.Config) error {
+	connectCtx, cancel := context.WithTimeout(ctx, poolProbeTimeout)
 	defer cancel()
 	connConfig = connConfig.Copy()
 	connConfig.AfterConnect = nil
-	conn, err := pgconn.ConnectConfig(ctx, connConfig)
+	second, err := pgconn.ConnectConfig(connectCtx, connConfig)
 	if err != nil {
-		return 0
+		return requireSeparateBackends(ctx, conn)
 	}
-	defer Close(conn)
-	pid, _ := queryBackendPID(ctx, conn, "", 0) // 0 after an error
-	return pid
+	defer Close(second)
+	return RequireSessionMode(ctx, conn, second)
+}
+
+// RequireSessionMode tests two idle connections of one pool. second gets no backend if first has the pool's last one.
+func RequireSessionMode(ctx context.Context, first, second *pgconn.PgConn) error {
+	if err := requireSeparateBackends(ctx, first, second); !errors.Is(err, errNoSecondBackend) {
+		return err
+	}
+	return requireSeparateBackends(ctx, first)
+}
+
+// requireSeparateBackends returns ErrSharedBackend if a connection changes its backend, or a backend its connection. No query
+// returns the mode of a pool, and other clients disturb the order in which it assigns backends, so this takes many samples.
+// first has two successive ones in each round, because a pool that rotates two backends gives alternating clients one each.
+func requireSeparateBackends(ctx context.Context, first *pgconn.PgConn, others ...*pgconn.PgConn) error {
+	pids, clients := map[*pgconn.PgConn]uint32{}, map[uint32]*pgconn.PgConn{}
+	for round, start := 0, time.Now(); round < poolProbeRoundCount && time.Since(start) < poolProbeTimeout; round++ {
+		for _, conn := range append([]*pgconn.PgConn{first, first}, others...) {
+			pid, err := sampleBackendPID(ctx, conn, conn == first)
+			if err != nil {
+				return err
+			}
+			if cmp.Or(pids[conn], pid) != pid || cmp.Or(clients[pid], conn) != conn {
+				return ErrSharedBackend
+			}
+			pids[conn], clients[pid] = pid, conn
+		}
+	}
+	return nil
+}
+
+func sampleBackendPID(ctx context.Context, conn *pgconn.PgConn, isFirst bool) (uint32, error) {
+	if isFirst {
+		return queryBackendPID(ctx, conn, "", 0)
+	}
+	ctx, cancel := context.WithTimeout(ctx, poolProbeTimeout)
+	defer cancel()
+	pid, err := queryBackendPID(ctx, conn, "", 0)
+	if err != nil {
+		return 0, errNoSecondBackend
+	}
+	return pid, nil
 }
 
 // queryBackendPID first runs script, which has statementCount statements. A standby refuses a serializable query.
