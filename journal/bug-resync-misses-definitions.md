@@ -51,3 +51,16 @@ A field that was retired before the upgrade still stops a copy that has missed `
 **Test.** Both scripts, and five scenarios in `missed_definitions.txt`. The one that expected the stop beside a retired field now deletes the record first.
 
 **Cost.** A new table of the store, a row for each version of a type, and one more read of the catalog in a copy with user-defined types.
+
+## Types without a record after the upgrade
+
+**Fix.** The first session of an upgraded or adopted subscriber records the publisher's types at its position. A field that only the subscriber has is then a retired one.
+If a `resync` precedes that session, or the table is outside the slice or awaits a copy, an enum with another order stops the copy. The message has both remedies:
+the rename, and a statement that confirms the subscriber's own order. The earlier attempt at that stop lacked the second.
+
+**Open.** In those cases a retired field still stops a copy that has missed `ADD ATTRIBUTE`, because a renamed field looks the same
+(`copy_stops_at_attribute_after_retired_one`, variant `immediate`).
+
+**Test.** The variants `upgrade` of both scripts, `immediate` of `resync_keeps_position_of_reused_label`, and `upgrade/resync_confirms_own_label_order`.
+
+**Cost.** One such stop for an enum with an order of its own.

@@ -11,3 +11,20 @@
 **Cost.** One schema change for each inheritance child, once after such an upgrade.
 
 **Test.** `testbed/bugs/deployment/upgraded_backlog_omits_inheritance.sh`.
+
+## A child that 0.2.0 had already created
+
+**Finder.** A review of that fix, by a model.
+
+**Cause.** Release 0.2.0 recorded the columns that it created, but not the tables. And an upgrade to 0.3.0 has consumed the only entry that reports the links.
+
+**Fix.** A table counts as created if its first column and all replicated ones are. Before its first entry, an applier whose store comes from an earlier release
+asks the relay for the links at its position (the *baseline*), and adds those of such tables. While a lock prevents that, as that of a prepared transaction does,
+it streams, and restarts its session after delays that double from one second. A refusal stops the subscription with repair SQL once nothing is in doubt.
+
+**Rejected.** Doing the same for a child that 0.3.0 has created from such a backlog. Its record equals that of a child which an operator has separated, as some stops advise.
+`verify --schema` prints the missing link.
+
+**Cost.** One request in the protocol, made once. The parent lacks the child's rows for as long as the lock is unavailable.
+
+**Test.** `testbed/bugs/upgrade/applied_child_lacks_parent.sh`, with three variants.

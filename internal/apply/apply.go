@@ -66,6 +66,7 @@ type applier struct {
 	subscriberTimeline subscriberTimeline
 	files              fileChecker
 	relayIndex         int
+	baselineRetryDelay time.Duration // the last one that has elapsed
 	// needsNextRelay takes effect at the start of the next session, so that a relay receives the reports of its own refusal.
 	needsNextRelay bool
 	fillfactors    *fillfactorAdjuster

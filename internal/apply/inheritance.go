@@ -75,9 +75,10 @@ func (e partitionEditor) addInheritance(changed *changedTable, link schema.Inher
 	if !child.Follows(changed.change.GetTableOID()) || !parent.Follows(link.ParentOID) || slices.Contains(child.AncestorOIDs, parent.OID) {
 		return err
 	}
-	isExpected := child.Ownership.State == store.ObjectCreated || parent.HasChildren || changed.change.Rows == schema.RowsKept
+	isCreated := child.Ownership.State == store.ObjectCreated || child.IsUnrecordedCreation() && !child.IsPartition
+	isExpected := isCreated || parent.HasChildren || changed.change.Rows == schema.RowsKept
 	// The applier has created the child from the change log of release 0.2.0 or earlier, and so without its parent.
-	if link.State == schema.LinkDiscovered && child.Ownership.State == store.ObjectCreated && parent.PartitionStrategy == 0 {
+	if link.State == schema.LinkDiscovered && isCreated && parent.PartitionStrategy == 0 {
 		link.State = schema.LinkAdded
 	}
 	switch {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
@@ -48,8 +49,13 @@ func (e typeEditor) requireLabelOrder() error {
 		return nil
 	}
 	e.schema.isRepairHarmless = true
+	alternative := ""
+	if existing.HasUnknownOrder() {
+		alternative = "; if the subscriber is meant to have an order of its own, run instead: " +
+			e.store.ID.GetSourceTypeSQL(existing.Name, store.SourceType{OID: existing.Ownership.PublisherOID})
+	}
 	return failure.New(failure.CodeSubscriberSchema, "the publisher has added the label %q to type %s, and the subscriber has it in another position, "+
-		"as after a rolled-back ADD VALUE or a missed RENAME VALUE; rename that, which also changes the subscriber's own rows that have it", label.Name, existing.Name).
+		"as after a rolled-back ADD VALUE or a missed RENAME VALUE; rename that, which also changes the subscriber's own rows that have it%s", label.Name, existing.Name, alternative).
 		WithRepairSQL(fmt.Sprintf("ALTER TYPE %s RENAME VALUE %s TO %s", existing.Name.Quote(), pg.QuoteLiteral(label.Name),
 			pg.QuoteLiteral(ddl.FormatSuffixedName(label.Name, "dropped", label.OID))))
 }

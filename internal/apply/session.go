@@ -102,6 +102,9 @@ func (s *session) recoverAndApply(conn *pgx.Conn) error {
 		err = s.control.runWithTimeout(func(ctx context.Context) error { return s.classifyPartitions(ctx, recovered.state) })
 	}
 	if err == nil {
+		err = s.applyBaseline(&stream.Info, recovered.state)
+	}
+	if err == nil {
 		err = s.startParts(&stream.Info, recovered, limits)
 	}
 	if err == nil {

@@ -12,6 +12,11 @@ import (
 // checkCopiedTypes compares the types of a copy with their records, and renews those. A table that needs no statement has had
 // no schema change that does so. It precedes the claims of the copy.
 func (b *tableBinder) checkCopiedTypes() error {
+	if b.getSettings().Generation == 0 { // no baseline is needed after a copy of all tables
+		if err := b.store.RecordPublisher(b.sessionContext, b.info.SystemID); err != nil {
+			return err
+		}
+	}
 	var changes []*schema.TableChange
 	isSelected := map[pg.OID]bool{}
 	for _, change := range b.copied {

@@ -13,6 +13,9 @@ const PathTargets = "/" + Version + "/targets"
 // PathRoots is the path of the POST request with a TargetsRequest for the definitions of the partitioned tables among those.
 const PathRoots = "/" + Version + "/roots"
 
+// PathBaseline is the path of the POST request with a TargetsRequest for the inheritance and the types of those tables.
+const PathBaseline = "/" + Version + "/baseline"
+
 // TargetsRequest asks which tables of a slice receive rows after the entries that end at or before LSN.
 type TargetsRequest struct {
 	SlotRequest
@@ -29,4 +32,10 @@ func (c *Client) ListTargets(ctx context.Context, request TargetsRequest) ([]Tab
 // DescribeRoots returns a SchemaChange message that would create the partitioned tables that request selects.
 func (c *Client) DescribeRoots(ctx context.Context, request TargetsRequest) (entry.Message, error) {
 	return postRequest[entry.Message](ctx, c, PathRoots, request)
+}
+
+// DescribeBaseline returns a SchemaChange message that would create the inheritance children that request selects,
+// and one table for each user-defined type.
+func (c *Client) DescribeBaseline(ctx context.Context, request TargetsRequest) (entry.Message, error) {
+	return postRequest[entry.Message](ctx, c, PathBaseline, request)
 }

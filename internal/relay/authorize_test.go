@@ -103,6 +103,7 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 			"reset":     client.ResetSlot(ctx, "other"),
 			"adopt":     getError(client.AdoptSlot(ctx, protocol.AdoptRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"verdicts":  getError(client.GetVerdicts(ctx, protocol.VerdictRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
+			"baseline":  getError(client.DescribeBaseline(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"roots":     getError(client.DescribeRoots(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"targets":   getError(client.ListTargets(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"origins":   getError(client.GetOrigins(ctx, "other")),

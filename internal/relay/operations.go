@@ -85,6 +85,10 @@ func (o operation) describeRoots(ctx context.Context, request protocol.TargetsRe
 	return stream.DescribeRoots(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN)
 }
 
+func (o operation) describeBaseline(ctx context.Context, request protocol.TargetsRequest) (entry.Message, error) {
+	return stream.DescribeBaseline(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN)
+}
+
 func (o operation) readOrigins(ctx context.Context, _ protocol.SlotRequest) ([]protocol.TableOrigins, error) {
 	return querySlice(ctx, o, slicequery.ReadOrigins)
 }

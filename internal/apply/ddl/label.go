@@ -114,6 +114,9 @@ func (c *Catalog) FindMisplacedLabel(changes ...*schema.TableChange) (misplacedT
 	return misplacedType, misplaced
 }
 
+// HasUnknownOrder reports whether no record tells if an enum has had the publisher's order. Earlier releases wrote none.
+func (t *Type) HasUnknownOrder() bool { return t.Record.Source.MemberNames == nil }
+
 // findReusedLabel is FindMisplacedLabel for a replicated table that has missed schema changes. If its type has had the publisher's order,
 // and now has a label in another position, the publisher has renamed that and given its name to another.
 func (c *Catalog) findReusedLabel(change *schema.TableChange, hasEarlierVersion map[pg.OID]bool) (*Type, schema.EnumLabel) {
@@ -126,8 +129,10 @@ func (c *Catalog) findReusedLabel(change *schema.TableChange, hasEarlierVersion 
 			continue
 		}
 		recorded := existing.getSourceNames(t)
-		// Earlier releases recorded no order, so only a type that the applier has created is known to have had the publisher's.
+		// The order of a former publisher is discarded, so only a type that the applier has created is known to have had the publisher's.
 		isUnrecordedCreation := existing.Record.Source.OID == 0 && existing.Ownership.State == store.ObjectCreated
+		table := c.Tables[change.After.Table.Name]
+		needsConfirmation := existing.HasUnknownOrder() && slices.ContainsFunc(table.listUsers(change.After.Table, t, existing), table.HasColumnRecord)
 		isVisited, lacksLabel := map[string]bool{}, false
 		for _, label := range t.Labels { // in order of creation
 			isVisited[label.Name] = recorded == nil || slices.Contains(recorded, label.Name)
@@ -135,7 +140,7 @@ func (c *Catalog) findReusedLabel(change *schema.TableChange, hasEarlierVersion 
 			if hasSameLabelOrder(slices.DeleteFunc(slices.Clone(labels), func(name string) bool { return !isVisited[name] }), existing.Labels) {
 				continue
 			}
-			if isUnrecordedCreation && lacksLabel || recorded != nil && hasSameLabelOrder(existing.Labels, recorded) {
+			if needsConfirmation || isUnrecordedCreation && lacksLabel || recorded != nil && hasSameLabelOrder(existing.Labels, recorded) {
 				return existing, label
 			}
 			break // the subscriber has an order of its own

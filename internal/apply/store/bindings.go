@@ -54,6 +54,12 @@ func (s *Store) RecordPublisher(ctx context.Context, systemID pg.SystemID) error
 	return err
 }
 
+// HasPublisher reports whether RecordPublisher or ReplacePublisher has run, which no earlier release did.
+func (s *Store) HasPublisher(ctx context.Context) (exists bool, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgfanout.publishers WHERE subscription_id = $1)", s.ID).Scan(&exists)
+	return exists, err
+}
+
 // ReplacePublisher is RecordPublisher that first discards the recorded OIDs, unless they are known to be those of systemID.
 // Tables, columns and types are then matched by name. The records of a retired table stay as they are, because
 // pgfanout.has_later_rows reads their xmin, and no copy would write them again.
@@ -61,7 +67,7 @@ func (s *Store) ReplacePublisher(ctx context.Context, systemID pg.SystemID) erro
 	const isOutdated = "subscription_id = $1 AND NOT EXISTS (TABLE known) AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired'"
 	_, err := s.Conn.Exec(ctx, `WITH known AS (SELECT FROM pgfanout.publishers WHERE subscription_id = $1 AND system_id = $2),
 		objects AS (UPDATE pgfanout.owned_objects SET publisher_oid = 0 WHERE `+isOutdated+`),
-		types AS (DELETE FROM pgfanout.source_types WHERE subscription_id = $1 AND NOT EXISTS (TABLE known)),
+		types AS (UPDATE pgfanout.source_types SET publisher_oid = 0 WHERE subscription_id = $1 AND NOT EXISTS (TABLE known)),
 		columns AS (DELETE FROM pgfanout.replicated_columns WHERE `+isOutdated+`)
 		`+publisherUpsertSQL, s.ID, fmt.Sprint(systemID))
 	return err

@@ -37,6 +37,25 @@ func DescribeRoots(ctx context.Context, log *changelog.Log, publications []strin
 	return entry.AppendSchemaChange(nil, changes), err
 }
 
+// DescribeBaseline returns the result of protocol.Client.DescribeBaseline.
+func DescribeBaseline(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) (entry.Message, error) {
+	targets, err := resolveTargetsAt(ctx, log, publications, keepsPartitions, lsn)
+	var changes []schema.TableChange
+	isDescribed := map[pg.OID]bool{}
+	for _, target := range targets {
+		hasNewType := false
+		for oid := range target.Table.IndexTypes() {
+			hasNewType = hasNewType || oid >= pg.FirstNormalOID && !isDescribed[oid]
+			isDescribed[oid] = true
+		}
+		if change := target.DescribeCopy(); hasNewType || len(change.Inheritance) > 0 {
+			change.Partitions = nil
+			changes = append(changes, change)
+		}
+	}
+	return entry.AppendSchemaChange(nil, changes), err
+}
+
 // ListTargets returns the names of the tables that receive the rows of publications at lsn. publications are in UTF-8.
 // columnNames is as in protocol.TargetsRequest.
 func ListTargets(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN, columnNames ...[]byte) ([]protocol.TableName, error) {

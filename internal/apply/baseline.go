@@ -1,0 +1,97 @@
+package apply
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+// The baseline is the publisher's definitions at the position of a subscriber that was upgraded or adopted. No earlier
+// release has recorded those of types, and release 0.2.0 has created inheritance children without their parents.
+
+// minBaselineRetryDelay doubles with each attempt, so that an entry of any size completes between two of them.
+const minBaselineRetryDelay = time.Second
+
+// applyBaseline precedes the session's first entry, unless the store has the record of its publisher.
+func (s *session) applyBaseline(info *protocol.StreamInfo, state *order.State) error {
+	if state.Generation == 0 || s.subscription.GetSchemaChanges() == config.SchemaChangesNone {
+		return nil
+	}
+	ctx := s.group.ctx
+	if isRecorded, err := s.control.store.HasPublisher(ctx); isRecorded || err != nil {
+		return err
+	}
+	message, err := s.relay.getClient().DescribeBaseline(ctx, protocol.TargetsRequest{
+		SlotRequest: protocol.SlotRequest{Subscription: s.subscription.Name}, LSN: state.Position.LSN,
+	})
+	if err != nil {
+		return err
+	}
+	changes, err := entry.ParseSchemaChange(message)
+	if err != nil {
+		return err
+	}
+	header := &entry.Header{Kind: entry.Commit, LSN: state.Position.LSN, EndLSN: state.Position.LSN}
+	w := s.newEntryWriter(order.Entry{Header: header}, newTableCache(s.control), nil, info)
+	for _, change := range changes {
+		// A table that awaits a copy may have missed changes of its types.
+		if !slices.ContainsFunc(state.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == change.After.Table.Name }) {
+			if err = newDDLRunner(w, &change).runRequired(func(g *ddl.Generator) { g.RecordBaselineTypes(&change) }); err != nil {
+				return err
+			}
+		}
+	}
+	for index := 0; err == nil && index < len(changes); index++ {
+		err = partitionEditor{newDDLRunner(w)}.addBaselineLinks(&changes[index])
+	}
+	missing, lacksExecutor := errors.AsType[*target.MissingExecutorError](err)
+	switch {
+	case err == nil:
+		return s.control.store.RecordPublisher(ctx, info.SystemID)
+	case lacksExecutor:
+		return cmp.Or(missing.CreateExecutor(ctx, s.control.store.Conn), errRestart)
+	// Only the stream ends a prepared transaction, for whose locks repair SQL could wait too.
+	case sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable), isRejection(err) && s.sequencer.GetPreparedCount() > 0:
+		delay := max(2*s.baselineRetryDelay, minBaselineRetryDelay)
+		s.logger.Warn("a table of an earlier release still lacks its inheritance parent", "retry_delay", delay, "cause", toUTF8(info.Encoding, describeCause(err)))
+		s.group.startTask(func() error {
+			if err := task.Sleep(ctx, delay); err != nil {
+				return err
+			}
+			s.baselineRetryDelay = delay
+			return errRestart
+		})
+		return nil
+	}
+	return err
+}
+
+// addBaselineLinks commits each missing link of a table separately.
+func (e partitionEditor) addBaselineLinks(change *schema.TableChange) error {
+	for _, link := range change.Inheritance {
+		tables, err := e.readTables(change.After.Table.Name)
+		if !tables[change.After.Table.Name].IsUnrecordedCreation() {
+			return err
+		}
+		link.State = schema.LinkDiscovered
+		if err = pgx.BeginTxFunc(e.sessionContext, e.store.Conn, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL lock_timeout = '250ms'"}, func(pgx.Tx) error {
+			return e.addInheritance(&changedTable{change: schema.TableChange{Before: change.After, After: change.After}}, link)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
