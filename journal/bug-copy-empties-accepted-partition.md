@@ -10,11 +10,12 @@
 
 **Rejected.** Repeating each DELETE on the subscriber, as for subscriber-only columns, would cost a statement for each row.
 
-**Cost.** Two more passes over the paused log, for these tables only. Without proof the copy stops for `resync --table`: if the table has no key, its keys cannot be followed,
-the publisher truncates it, or the list exceeds 1 MiB, which is about 100,000 integer keys.
+**Cost.** Two more passes over the paused log, for these tables only. Without proof the copy stops for `resync --table`: if neither the table nor its default partition has a key, its keys cannot be followed,
+the publisher truncates a partition whose bound the subscriber cannot evaluate, or the list exceeds 1 MiB, which is about 100,000 integer keys.
 
-An independent test, by a model, showed those stops without any local row (`ranges/copy_stops_at_replicated_rows_of_split_default`, expected to fail); below a root without a key, any UPDATE suffices.
-They stay, because the alternative is the silent loss. Its variant with a renamed root is fixed.
+**Regression.** An independent test, by a model, showed that stop without any local row (`ranges/copy_stops_at_replicated_rows_of_split_default`): after a rename of the root,
+a `TRUNCATE`, or any UPDATE below a root without a key. A `TRUNCATE` now releases the rows within its bound, but only in accepted partitions, where a stream that is not
+paused deletes them too. Below a root without a key, each UPDATE and DELETE of a default partition releases that partition's key within its bound.
 
 **Limit.** `TRUNCATE`, a rewrite and the copy of a filtered table still treat an accepted partition like any replicated table.
 

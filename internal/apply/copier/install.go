@@ -142,7 +142,7 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 			return "", err
 		}
 	}
-	table.releasedKeys = nil
+	table.releasedKeys = target.ReleasedRows{}
 	guard, err := r.selectCopyGuard(ctx, conn, table, destination)
 	if err != nil {
 		return "", err
@@ -193,9 +193,9 @@ func parseDefinition(plan *protocol.TablePlan) *schema.Definition {
 func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change entry.KeyChange) string {
 	isForced := r.policy.IsRequested(change.Table)
 	if table := r.tables[index]; table.needsReleasedKeys && change.Kind != entry.KeyReused {
-		table.releasedKeys = table.releasedKeys.AppendOldKey(destination, change)
+		table.releasedKeys.AddChange(destination, change)
 	}
-	if change.Kind == entry.KeyReleased {
+	if change.Kind == entry.KeyReleased || r.tables[index].trackedColumns == nil {
 		return ""
 	}
 	r.tables[index].hasKeyChanges = true
@@ -257,7 +257,7 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	if check := r.getPairingCheckSQL(table, destination, rows); check != "" {
 		statements = slices.Insert(statements, 0, check)
 	}
-	if len(table.localPartitions) > 0 {
+	if len(table.localPartitions.Conditions) > 0 {
 		statements = slices.Insert(statements, 0, target.NewCopyGenerator(destination).GetLocalRowCheckSQL(rows, table.localPartitions, table.releasedKeys, r.newLocalRowError(table, destination)))
 	}
 	var merge strings.Builder

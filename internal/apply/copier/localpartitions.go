@@ -121,16 +121,16 @@ func (r *Result) newLocalRowError(table *stagedTable, destination *target.Table)
 // listLocalPartitions returns a condition for each partition of destination that only the subscriber has. It selects the
 // rows of the alias t that may be the subscriber's own: all of a partition that is not accepted,
 // and those outside all of the publisher's explicit bounds. A requested copy may replace them, and so has no such condition.
-func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table *stagedTable, destination *target.Table) (conditions []string, err error) {
+func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table *stagedTable, destination *target.Table) (local target.LocalRows, err error) {
 	if r.policy.IsRequested(table.source.Name) || !target.NewCopyGenerator(destination).IsPartitioned() {
-		return nil, nil
+		return local, nil
 	}
 	if r.replacesLeaves(table, destination) {
-		return []string{"true"}, nil
+		return target.LocalRows{Conditions: []string{"true"}, UnacceptedConditions: []string{"true"}}, nil
 	}
 	changes, err := entry.ParseSchemaChange(table.plan.Definition)
 	if err != nil {
-		return nil, err
+		return local, err
 	}
 	published := newPublishedPartitions(table.source.Name, changes, "t.")
 	leaves, err := r.policy.StoreID.ListLeaves(ctx, conn, destination.OID)
@@ -141,12 +141,18 @@ func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table 
 			continue
 		}
 		condition := leaf.LocalRowCondition
+		local.UnacceptedConditions = appendLeafCondition(local.UnacceptedConditions, leaf.OID, condition)
 		if followsRanges && !leaf.IsRecorded {
 			condition += " OR " + published.outsideCondition
 		}
-		if condition != "false" {
-			conditions = append(conditions, fmt.Sprintf("t.tableoid = %d::pg_catalog.oid AND (%s)", leaf.OID, condition))
-		}
+		local.Conditions = appendLeafCondition(local.Conditions, leaf.OID, condition)
 	}
-	return conditions, err
+	return local, err
+}
+
+func appendLeafCondition(conditions []string, leaf pg.OID, condition string) []string {
+	if condition == "false" {
+		return conditions
+	}
+	return append(conditions, fmt.Sprintf("t.tableoid = %d::pg_catalog.oid AND (%s)", leaf, condition))
 }

@@ -54,12 +54,12 @@ type stagedTable struct {
 	// isRecreated reports that the table has been replaced or unlogged, so the log may lack changes of its keys.
 	isRecreated bool
 	// localPartitions has the conditions of listLocalPartitions. GetClaimSQL sets it.
-	localPartitions []string
+	localPartitions target.LocalRows
 	// hasKeyChanges selects a merge, which checks the key, even if those changes have emptied the table.
 	hasKeyChanges bool
 	// hasEntryChanges reports that a Copy entry may have committed changes to the staging table.
 	hasEntryChanges bool
-	releasedKeys    target.KeyList // those that the current Copy entry has reported
+	releasedKeys    target.ReleasedRows // those that the current Copy entry has reported
 	// See protocol.StagedTable.
 	needsReleasedKeys bool
 	planLSN, readLSN  pg.LSN

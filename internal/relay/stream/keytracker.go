@@ -139,7 +139,7 @@ func newKeyTracker(selected *selection, allStaged []protocol.StagedTables) *keyT
 	}
 	for index := range selected.targets {
 		target := &selected.targets[index]
-		if staged := stagedTables[target.Table.Name]; len(staged.TrackedColumns) > 0 {
+		if staged := stagedTables[target.Table.Name]; len(staged.TrackedColumns) > 0 || staged.NeedsReleasedKeys {
 			tracker.tables[target.Table.Name] = &trackedTable{
 				target: target, definition: selected.state.Relations.Get(target.Table.OID).Definition, columnNames: staged.TrackedColumns, needsReleasedKeys: staged.NeedsReleasedKeys,
 			}
@@ -164,8 +164,11 @@ func (t *keyTracker) observeMessage(message entry.Message) error {
 		if err != nil {
 			return err
 		}
+		descriptor := t.descriptors[row.Table]
+		if len(t.tables[descriptor.Name].columnNames) == 0 {
+			return t.releasePartitionKey(kind, descriptor, row)
+		}
 		if kind == entry.MessageUpdate {
-			descriptor := t.descriptors[row.Table]
 			t.tables[descriptor.Name].checkIdentity(descriptor)
 			if len(row.Old) == 0 {
 				return nil
@@ -197,6 +200,25 @@ func (t *keyTracker) observeMessage(message entry.Message) error {
 	default:
 		return nil
 	}
+}
+
+// releasePartitionKey takes a change of a root without a key. A merge pairs its rows by all their values, so every UPDATE releases one.
+// The applier needs only the keys of the default partitions.
+func (t *keyTracker) releasePartitionKey(kind entry.MessageKind, descriptor *schema.Table, row entry.Row) error {
+	table, bound := t.tables[descriptor.Name], cmp.Or(descriptor.Bound, &schema.Bound{})
+	mayBeDefault := len(bound.Terms) == 0 || slices.ContainsFunc(bound.Terms, func(term schema.BoundTerm) bool { return term.IsNegated })
+	if kind == entry.MessageInsert || t.isRejected || !mayBeDefault || !table.isKeyUnique(descriptor) {
+		return nil
+	}
+	if len(row.Old) == 0 {
+		row.Old = row.New
+	}
+	row.New = row.Old
+	columns, isComplete, err := table.formatKeys(descriptor, row)
+	if len(columns) == 0 || !isComplete {
+		return err
+	}
+	return t.visit(entry.KeyChange{Table: descriptor.Name, Kind: entry.KeyReleased, Bound: *bound, Columns: columns})
 }
 
 func (t *keyTracker) observeFilterCrossing(name schema.TableName, entryLSN pg.LSN, isEntering bool) {

@@ -6,7 +6,7 @@
 # Expected: the copy completes.
 # Actual: it stops with "a partition that only the subscriber has contains rows that the publisher lacks".
 # Cause: listLocalPartitions (apply/copier/localpartitions.go) requires a released key for each such row. An UPDATE below a root without a key and
-#   TRUNCATE release none, and requestReleasedKeys looks for the root under a name that the subscriber does not have yet.
+#   TRUNCATE released none, and requestReleasedKeys looked for the root under a name that the subscriber does not have yet.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 root_key=", PRIMARY KEY (id)" leaf_key=""
