@@ -31,6 +31,13 @@ func (l *Log) GetFloorAt(lsn pg.LSN) pg.LSN {
 	return segments[max(0, segments.findLSN(lsn))].lsn
 }
 
+// IsFloorLimitedBySync reports whether DeleteBefore(lsn) would delete more segments if the whole log were synced.
+func (l *Log) IsFloorLimitedBySync(lsn pg.LSN) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.segments.findLSN(lsn) >= len(l.segments.getBelow(l.synced.syncedOffset))
+}
+
 // GetFloorAboveDamage returns the floor at which the log lacks the last defect that a reader has found, or 0 if there is no such floor.
 func (l *Log) GetFloorAboveDamage() pg.LSN {
 	segments := l.getSyncedSegments()

@@ -47,6 +47,7 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 	}
 	sampleErr := m.sampleOldestActiveLSN(ctx)
 	log, deleteBefore, err := m.planRetention(ctx)
+	m.obsoleteLSN.Store(uint64(deleteBefore))
 	incarnation, bound := m.oldestActive.incarnation, m.oldestActiveBound
 	// The slots must advance also while the disk hangs, or a peer would lose them.
 	return errors.Join(sampleErr, err, m.fileWriter.runWrite(func() error {

@@ -68,6 +68,7 @@ type relay struct {
 
 	health            health
 	decodedLSN        atomic.Uint64    // the end of the WAL that the decoder has received
+	obsoleteLSN       atomic.Uint64    // the last result of planRetention
 	fileWriter        backgroundWriter // of the maintainer
 	statistics        atomic.Pointer[decode.Statistics]
 	oldestPreparedAge atomic.Int64 // see publisher.TransactionSample

@@ -44,6 +44,8 @@ type replicator struct {
 	*relay
 	storeErr error // why the store must be opened again, or nil
 	openedAt time.Time
+	// syncUntilLSN is the obsoleteLSN for which reopenStore has last discarded the log's end on a full disk.
+	syncUntilLSN pg.LSN
 	// unusableErr is why the data must be rebuilt, or nil.
 	unusableErr  error
 	nextRepairAt atomic.Pointer[time.Time] // see repairRetryInterval
@@ -108,15 +110,26 @@ func (p *replicator) openStore() error {
 
 // reopenStore recovers from storeErr. Until then, appliers continue to read the open log.
 func (p *replicator) reopenStore() error {
-	if errors.Is(p.storeErr, syscall.ENOSPC) {
-		if space, err := p.filesystem.GetSpace(p.settings.DataDirectory); err == nil && space.Available < minAvailableSpace {
-			return p.storeErr
-		}
-	}
 	if time.Since(p.openedAt) < reopenInterval {
 		return p.storeErr
 	}
+	if p.isDiskFull() {
+		// A failed log cannot sync, so only opening it again frees the obsolete segments that are not synced.
+		log, obsoleteLSN := p.store.GetLog(), pg.LSN(p.obsoleteLSN.Load())
+		if log == nil || obsoleteLSN == p.syncUntilLSN || !log.IsFloorLimitedBySync(obsoleteLSN) {
+			return p.storeErr
+		}
+		p.syncUntilLSN = obsoleteLSN
+	}
 	return p.openStore()
+}
+
+func (p *replicator) isDiskFull() bool {
+	if !errors.Is(p.storeErr, syscall.ENOSPC) {
+		return false
+	}
+	space, err := p.filesystem.GetSpace(p.settings.DataDirectory)
+	return err == nil && space.Available < minAvailableSpace
 }
 
 // attemptReplication makes one attempt, and returns nil only after it has replaced the relay's data.
@@ -256,7 +269,7 @@ func (p *replicator) ingestWAL(ctx context.Context, inspected inspection) error 
 	})
 	defer stop()
 	err := ingest.Run(ctx, ingest.Options{
-		Store: p.store, Hosts: p.hosts, Primary: primary, CountStreams: p.streams.countStreams,
+		Store: p.store, Hosts: p.hosts, Primary: primary, CountStreams: p.streams.countStreams, SyncUntilLSN: p.syncUntilLSN,
 		OwnFileNodes: inspected.ownFileNodes, OnActivity: p.slots.RecordActivity, OnProgress: func(lsn pg.LSN) { p.decodedLSN.Store(uint64(lsn)) },
 		OnStart: func() {
 			p.health.setState(protocol.RelayStreaming, inspected.warning, false)

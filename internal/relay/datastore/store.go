@@ -135,6 +135,7 @@ func (s *Store) Open() error {
 		return errors.Join(err, decoder.Close())
 	}
 	s.setOpen(log, decoder, decoder.GetPosition())
+	s.createReserve()
 	return nil
 }
 

@@ -60,6 +60,8 @@ type Options struct {
 	Primary hosts.Primary
 	// CountStreams returns the number of subscriptions that are being served.
 	CountStreams func() int
+	// SyncUntilLSN is the position up to which the log is synced after each batch, so that it can be deleted if it fills the disk.
+	SyncUntilLSN pg.LSN
 	// OwnFileNodes identifies the tables that relays write. OnActivity receives the end of other transactions.
 	OwnFileNodes []pg.OID
 	OnActivity   func(pg.LSN)
@@ -153,6 +155,9 @@ func (p *pipeline) decodeChunks(ctx context.Context, source *parser) error {
 			p.decodedLSN = parsed.endLSN
 			p.OnProgress(p.decodedLSN)
 			source.recycleChunk(parsed)
+			if err == nil && p.decoder.GetPosition().LSN <= p.SyncUntilLSN {
+				err = p.syncLog()
+			}
 		case <-ticker.C:
 			err = p.runPeriodicTasks(ctx)
 			if err == nil && p.isCheckpointed() {
@@ -231,6 +236,14 @@ func (p *pipeline) startCheckpoint(ctx context.Context) error {
 		result <- p.Store.CommitCheckpoint(checkpoint, fingerprint, p.waitForStandbys(ctx, checkpoint.Position.LSN))
 	}()
 	return nil
+}
+
+// syncLog first waits for a checkpoint, whose failed fsync of a row file the log's own would not report.
+func (p *pipeline) syncLog() error {
+	if err := p.waitForCommit(); err != nil {
+		return err
+	}
+	return newStoreError(p.Store.GetLog().Sync())
 }
 
 func (p *pipeline) waitForCommit() error {
