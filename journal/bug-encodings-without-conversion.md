@@ -23,5 +23,7 @@ had no types, so its `bytea` was read as text. The send format of `tsquery` has 
 **Found afterwards** by an independent test, by a model. Go's tables for ISO 8859 lack the control characters (`encodings/transcoder_rejects_control_characters`), which are now added.
 A large value was copied several times (`encodings/transcoded_row_exceeds_applier_memory`), and is now converted into one buffer. A value in an EUC encoding, or of a type
 that is sent as text, was still copied. Both are now converted in place, in chunks of 64 KiB, at the cost of a second pass that measures the result. For 150 MiB, the peaks of the variants
-`euc` and `array` fell from 600 and 668 MiB to 340 and 371 MiB. By reading, the applier still holds the value and its UTF-8 at once, which is up to four times its size
-if all its characters grow from one byte to three.
+`euc` and `array` fell from 600 and 668 MiB to 340 and 371 MiB.
+
+The applier still held the value and its UTF-8 at once, which took 637 MiB if each character grew from one byte to three (variant `non_ascii`). A text of 16 KiB or more now stays in the publisher's
+encoding until the pipeline converts it in chunks into the socket, which replaces the conversion in place. The scenario "large values between small ones" checks the contents.

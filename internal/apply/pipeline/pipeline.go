@@ -44,6 +44,8 @@ func (e *StatementError) Unwrap() error { return e.PgError }
 type Conn struct {
 	// Buffer holds the unsent messages. Callers append parameters and COPY data to it.
 	Buffer []byte
+	// References holds the unsent data that is not in Buffer, in ascending order of Offset.
+	References []Reference
 	// OnProgress is called repeatedly while Send writes a large buffer.
 	OnProgress func()
 	// IsPooled reports a connection pooler, which can give the backend to another client after any Sync. A
@@ -52,9 +54,8 @@ type Conn struct {
 
 	socket         net.Conn
 	statementNames map[string]string // by SQL text
-	references     []reference
-	messageStart   int // offset in Buffer of the message being built
-	statementCount int // in the current sequence
+	messageStart   int               // offset in Buffer of the message being built
+	statementCount int               // in the current sequence
 
 	errorHooks []func(*pgconn.PgError)
 

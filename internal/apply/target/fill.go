@@ -30,7 +30,7 @@ func (w *Writer) WriteFill(t *Table, index int, value entry.Value) (err error) {
 	b := &builder{Table: t, shape: &shape{kinds: Update, isSingleRow: true, isConfined: t.IsConfined()}}
 	w.inputs = w.inputs[:0]
 	w.addInput(column.parameterType)
-	w.inputs[0].elements, err = t.appendValue(w.inputs[0].elements, index, value)
+	w.inputs[0].elements, err = t.appendValue(w.inputs[0].elements, &w.inputs[0].references, index, value)
 	if err != nil {
 		return err
 	}

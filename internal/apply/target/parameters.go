@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
@@ -21,6 +22,15 @@ const (
 type input struct {
 	elementType pg.OID
 	elements    []byte
+	references  []pipeline.Reference // into elements
+}
+
+func (i *input) getSize() int {
+	size := len(i.elements)
+	for _, referenced := range i.references {
+		size += referenced.Size
+	}
+	return size
 }
 
 func (i *input) appendInt4(value int32) {
@@ -32,6 +42,7 @@ func (w *Writer) addInput(elementType pg.OID) {
 	last := &w.inputs[len(w.inputs)-1]
 	last.elementType = elementType
 	last.elements = last.elements[:0]
+	last.references = nil
 }
 
 func (w *Writer) resetInputs(t *Table, s *shape) {
@@ -77,7 +88,7 @@ func (w *Writer) appendOperation(t *Table, s *shape, operation *Operation) (err 
 			return err
 		}
 		for index, value := range w.values {
-			inputs[index].elements, err = t.appendValue(inputs[index].elements, index, value)
+			inputs[index].elements, err = t.appendValue(inputs[index].elements, &inputs[index].references, index, value)
 			if err != nil {
 				return err
 			}
@@ -100,7 +111,7 @@ func (w *Writer) appendOperation(t *Table, s *shape, operation *Operation) (err 
 		}
 	}
 	for position, index := range t.matchColumns {
-		inputs[position].elements, err = t.appendValue(inputs[position].elements, index, w.values[index])
+		inputs[position].elements, err = t.appendValue(inputs[position].elements, &inputs[position].references, index, w.values[index])
 		if err != nil {
 			return err
 		}
@@ -118,7 +129,7 @@ func appendMask(dst []byte, values []entry.Value) []byte {
 
 // appendValue appends a value with its length, which is its form in a parameter, an array and COPY.
 // An unchanged value becomes NULL.
-func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, error) {
+func (t *Table) appendValue(dst []byte, references *[]pipeline.Reference, index int, value entry.Value) ([]byte, error) {
 	if value.IsNull() || value.IsUnchanged() {
 		return binary.BigEndian.AppendUint32(dst, nullLength), nil
 	}
@@ -126,26 +137,27 @@ func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, e
 	if err := t.checkValue(index, data); err != nil {
 		return nil, err
 	}
-	isTranscoded := t.Columns[index].transcodedEncoding != ""
+	if t.Columns[index].transcodedEncoding != "" {
+		return t.appendTranscoded(dst, references, index, data)
+	}
 	if !t.Columns[index].isText {
-		if isTranscoded {
-			return t.appendTranscoded(dst, index, data)
-		}
 		return append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), t.checkLength(index, data)
 	}
-	if isTranscoded {
-		dst = t.Columns[index].reserveTranscodedText(dst, data)
-	}
 	start := len(dst)
-	dst, err := t.Columns[index].appendText(append(dst, 0, 0, 0, 0), t.Source.Columns[index].Type, data)
+	dst, err := t.appendText(append(dst, 0, 0, 0, 0), index, data)
 	if err != nil {
-		return nil, t.newSchemaError("convert a value to text: %v", err).WithColumn(t.Source.Columns[index].Name)
-	}
-	if isTranscoded {
-		return t.appendTranscoded(dst[:start], index, dst[start+4:])
+		return nil, err
 	}
 	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
 	return dst, t.checkLength(index, dst[start+4:])
+}
+
+func (t *Table) appendText(dst []byte, index int, data []byte) ([]byte, error) {
+	dst, err := t.Columns[index].appendText(dst, t.Source.Columns[index].Type, data)
+	if err != nil {
+		return nil, t.newSchemaError("convert a value to text: %v", err).WithColumn(t.Source.Columns[index].Name)
+	}
+	return dst, nil
 }
 
 func (w *Writer) queueInputs(sql string, rowCount int) {
@@ -159,11 +171,12 @@ func (w *Writer) queueInputs(sql string, rowCount int) {
 		input := &w.inputs[index]
 		if rowCount > 1 {
 			// Length; dimensions, NULL flag, element type; size and lower bound of the dimension.
-			for _, word := range [...]uint32{uint32(20 + len(input.elements)), 1, 1, uint32(input.elementType), uint32(rowCount), 1} {
+			for _, word := range [...]uint32{uint32(20 + input.getSize()), 1, 1, uint32(input.elementType), uint32(rowCount), 1} {
 				conn.Buffer = binary.BigEndian.AppendUint32(conn.Buffer, word)
 			}
 		}
-		conn.AppendBytes(input.elements)
+		conn.AppendBytes(input.elements, input.references...)
+		input.references = nil
 	}
 	conn.FinishStatement()
 	w.limitRetainedInputs()

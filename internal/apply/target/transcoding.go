@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/charset"
 	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
@@ -28,22 +29,33 @@ func (c *Column) chooseTranscoding(source *schema.Type, row *columnRow) {
 	}
 }
 
-// reserveTranscodedText makes room for the UTF-8 of the text of a large value, which would otherwise be copied as it grows.
-func (c *Column) reserveTranscodedText(dst, data []byte) []byte {
-	if len(data) < largerow.MinSize {
-		return dst
+// appendTranscoded appends the length and the UTF-8 of the text of data. A large text instead becomes one of
+// references, and is converted while it is sent, because its UTF-8 can have three times its size.
+func (t *Table) appendTranscoded(dst []byte, references *[]pipeline.Reference, index int, data []byte) (_ []byte, err error) {
+	const minReferenceSize, delimiterShare = 16 << 10, 8
+	column := &t.Columns[index]
+	text := data
+	if column.isText {
+		if text, err = t.appendText(largerow.GrowBuffer(nil, len(data)+len(data)/delimiterShare), index, data); err != nil {
+			return nil, err
+		}
 	}
-	const delimiterShare = 8
-	return largerow.GrowBuffer(dst, charset.EstimateUTF8Size(c.transcodedEncoding, data)+len(data)/delimiterShare)
-}
-
-// appendTranscoded appends the length and the UTF-8 of text, which may be in the spare capacity of dst.
-func (t *Table) appendTranscoded(dst []byte, index int, text []byte) ([]byte, error) {
-	start := len(dst)
-	dst, err := charset.AppendUTF8(append(dst, 0, 0, 0, 0), t.Columns[index].transcodedEncoding, text)
+	start, size, isReferenced := len(dst), 0, len(text) >= minReferenceSize
+	dst = append(dst, 0, 0, 0, 0)
+	err = charset.ConvertChunks(column.transcodedEncoding, text, func(converted []byte) {
+		if size += len(converted); !isReferenced {
+			dst = append(dst, converted...)
+		}
+	})
 	if err != nil {
 		return nil, failure.FromError(err, failure.CodeUnsupportedType).WithTable(t.Source.Name).WithColumn(t.Source.Columns[index].Name)
 	}
-	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
+	binary.BigEndian.PutUint32(dst[start:], uint32(size))
+	if isReferenced {
+		if !column.isText {
+			text = append(largerow.GrowBuffer(nil, len(data)), data...) // the caller may reuse data before Send
+		}
+		*references = append(*references, pipeline.Reference{Offset: len(dst), Data: text, Encoding: column.transcodedEncoding, Size: size})
+	}
 	return dst, t.checkLength(index, text)
 }

@@ -327,7 +327,7 @@ func (w *Writer) AppendCopyRows(t *Table, operations []Operation) (err error) {
 		}
 		conn.Buffer = binary.BigEndian.AppendUint16(conn.Buffer, uint16(len(w.values)))
 		for column, value := range w.values {
-			conn.Buffer, err = t.appendValue(conn.Buffer, column, value)
+			conn.Buffer, err = t.appendValue(conn.Buffer, &conn.References, column, value)
 			if err != nil {
 				return err
 			}

@@ -56,7 +56,7 @@ func ToUTF8(encodingName string, text []byte) (string, error) {
 		return "", err
 	}
 	if _, isSingleByte := conversion.(*charmap.Charmap); isSingleByte {
-		converted, err := AppendUTF8(nil, encodingName, text)
+		converted, err := appendChunk(nil, encodingName, text)
 		return string(converted), err
 	}
 	converted, err := conversion.NewDecoder().String(string(text))

@@ -1,7 +1,7 @@
 #!/bin/bash
 # L1: between encodings without a direct conversion, an applier needs more than 256 MiB plus twice the largest row.
 # VARIANT=euc has a multibyte encoding, and VARIANT=array a type that is sent as text. VARIANT=non_ascii has no ASCII character. Each value has 150 MiB.
-# Cause: Table.finishValue and charset.ToUTF8 make several copies of each value.
+# Cause: the applier holds each value and its whole UTF-8 at once.
 . "$(dirname "$0")/../lib.sh"
 export PGCLIENTENCODING=UTF8
 # set_encoding PORT ENCODING
