@@ -24,6 +24,9 @@ The applier can itself ask for the omission, before an operator runs DDL that wo
 `truncate_of_removed_referenced_table_blocks_copy` and `resent_prepare_uses_uncopied_filter` in `removal/`). The first three now count as the third case.
 
 - An UPDATE that moved a row into the last filter became an INSERT beside the row's old version. So did a move between partitions (`recovery/moved_row_is_duplicated_in_removed_root`).
+  The first fix of that compared pointers, which differ between the routes of a resent PREPARE (`removal/moved_row_is_duplicated_in_removed_table`).
+  A stop at a move between two leaves that are published under their own names was built and removed: its remedy leaves the same rows, since the retired leaf
+  keeps the row outside its last filter, as it does if the move follows its removal.
 - A change could conflict with a row outside that filter, without a printed remedy.
 - A TRUNCATE was sent without the copied table that references it.
 - A rename counted as the third case, which stopped a blue-green swap whose former table was written and then unpublished.

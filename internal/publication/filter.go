@@ -112,7 +112,7 @@ type entryDetails struct {
 	fills          map[fillKey]string // the values already sent
 	awaitedFills   map[fillKey]bool   // the columns that the subscriber adds only at their Fill message
 	// outdatedRoot keeps a row whose DELETE was rejected, which may be the first half of a move between partitions.
-	outdatedRoot *Table
+	outdatedRoot pg.OID
 	// deferredTargets has the results of orderCreatedRows.
 	deferredTargets map[pg.OID]bool
 	keptSources     map[pg.OID]*keptSource

@@ -55,7 +55,7 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 	if err != nil {
 		return f.failEvaluation(dst, r, err)
 	}
-	if isMatch && kind == entry.MessageInsert && f.details.outdatedRoot == r.target {
+	if isMatch && kind == entry.MessageInsert && f.details.outdatedRoot == r.target.Table.OID {
 		return f.failChange(dst, r, r.wrapError(errUnknownOldRow)), nil
 	}
 	if isMatch {
@@ -63,7 +63,7 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 	}
 	if kind == entry.MessageDelete {
 		if r.target.IsPartitioned && r.mayStoreRejectedRow(tuple) {
-			f.details.isUsed, f.details.outdatedRoot = true, r.target
+			f.details.isUsed, f.details.outdatedRoot = true, r.target.Table.OID
 		}
 		return f.reportRejectedChange(dst, r, message)
 	}
