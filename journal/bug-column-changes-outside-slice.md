@@ -1,13 +1,22 @@
-# A column that is dropped or renamed outside the slice affects the table's return (open)
+# A returning table lacked the column changes that were made outside the slice
 
-**Found by** an independent test of partitions, by a model. Release 0.3.0 has neither symptom.
+**Found by** an independent test of partitions, by a model (the dropped and the renamed column, which release 0.3.0 passed), and by a model that combined each change with each kind of table.
 
-**Symptom.** After a dropped column and a changed row, the copy needs `resync --table`. After a rename, the subscriber gets an empty column `NAME_dropped_N`.
+**Symptom.** After a rename, the subscriber got an empty column `NAME_dropped_N`. The copy stopped after a dropped column and a changed row, after a new type whose values did
+not fit, and after `DROP NOT NULL` on PostgreSQL 18. Leaves that returned in place of their root stopped at a column that the root had lost.
 
-**Cause.** The check for retired values covers the dropped column. For the rename, the return probably adds the new name before the copy renames the former column; that was not isolated.
+**Cause.** A returning table has no earlier version in the stream, so the applier only added the names that it lacked. A former member has no column records of its own.
 
-**Not fixed; no fix was tried.** Exempting the dropped column would let values that exist nowhere else pass to reused keys.
+**Fix.** The applier derives the missed change from `pgfanout.departures`, and runs it before it detaches any returning partition, so that parents change too. The relay tells
+which numbers are dropped instead of unlisted, and sends the `NOT NULL` columns of PostgreSQL 18 in a form that creates nothing. A partition's column counts as replicated if its root's is.
 
-**Test.** `ranges/returning_root_stops_at_dropped_column` and `ranges/returning_table_gets_extra_column`, which are expected to fail.
+A conversion runs only if it preserves the stored values. It, and a drop under `"all"`, are omitted if a view or a privilege prevents them; requiring them would stop tables
+whose rows fit. Nothing is dropped from a tree that the subscriber has written, or altered in a parent that the table has left.
 
-**Cost.** None.
+**Faults of the first version.** A rewritten partition below a retired root counted as written by the subscriber. Inspecting the tree for each leaf was quadratic.
+
+**Rejected.** Exempting a dropped column from the check of unpublished values under `"additive"`. They exist nowhere else and could pass to reused keys, so a changed row still needs `resync --table`.
+
+**Test.** `returning_columns.txt`, `ranges/returning_root_stops_at_dropped_column` and `ranges/returning_table_gets_extra_column`.
+
+**Cost.** A return after such DDL locks the table, scans its tree once more, and can rewrite it.

@@ -11,8 +11,7 @@
 **Regression.** An independent test of schema changes, by a model, found that an unchanged table lost `NOT NULL` (`definitions/returning_table_loses_not_null`). From PostgreSQL 18,
 the definition of an entering table omits it, and a column list hides other constraints. What the definition may omit is no longer compared.
 
-**Limit.** Keys, inherited constraints, and partial or expression indexes stay, as does `NOT NULL` from a PostgreSQL 18 publisher. A changed type of a column that the applier has not created still stops the copy if a value does not fit;
-converting it would stop a table with a view whose values do fit.
+**Limit.** Keys, the constraints of an inheritance parent, and partial or expression indexes stay. For types and for `NOT NULL` from PostgreSQL 18, see `bug-column-changes-outside-slice.md`.
 
 **Test.** Four scenarios in `returning_tables.txt`.
 

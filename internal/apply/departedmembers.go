@@ -134,10 +134,16 @@ func (e tableClaimer) canReadTable(table pg.OID) (isReadable bool, err error) {
 
 // listUnwrittenPartitions returns the retired tables among root and its descendants that the subscriber has not written.
 // renewRetirements takes them after DDL that may rewrite them.
-func (e tableClaimer) listUnwrittenPartitions(root pg.OID) (oids []pg.OID, err error) {
+func (e tableClaimer) listUnwrittenPartitions(root pg.OID) ([]pg.OID, error) {
+	oids, _, err := e.inspectRetiredTables(root)
+	return oids, err
+}
+
+// inspectRetiredTables returns the result of listUnwrittenPartitions, and whether the subscriber has written any other retired table there.
+func (e tableClaimer) inspectRetiredTables(root pg.OID) (oids []pg.OID, isWritten bool, err error) {
 	descendants, err := e.readDescendants(root)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	candidates := []pg.OID{root}
 	for _, descendant := range descendants {
@@ -149,17 +155,19 @@ func (e tableClaimer) listUnwrittenPartitions(root pg.OID) (oids []pg.OID, err e
 			continue
 		}
 		if isReadable, err := e.canReadTable(oid); err != nil {
-			return nil, err
+			return nil, false, err
 		} else if !isReadable {
 			continue
 		}
 		if hasRows, err := e.hasLaterRows(oid); err != nil {
-			return nil, err
-		} else if !hasRows {
+			return nil, false, err
+		} else if hasRows {
+			isWritten = true
+		} else {
 			oids = append(oids, oid)
 		}
 	}
-	return oids, err
+	return oids, isWritten, err
 }
 
 // claimReturningMembers takes the results of listReturningMembers that are attached below root, and so receive its rows.

@@ -45,62 +45,74 @@ func (e tableClaimer) finishRetirements() error {
 	return e.store.RecordRetirementWriters(e.sessionContext)
 }
 
-// checkReturningTables examines the subscription's tables that enter the slice again and await a copy. It records what that needs of those that leave.
-func (e tableClaimer) checkReturningTables() error {
+// checkReturningTables examines the subscription's tables that enter the slice again and await a copy, and their parents. It records
+// what that needs of those that leave. The results are for followMissedColumns.
+func (e tableClaimer) checkReturningTables() (missedChanges []*missedChange, err error) {
 	listEarlierTargets := sync.OnceValues(func() (map[schema.TableName]bool, error) { return e.listTargets(e.sessionContext, 0) })
 	for _, change := range e.changes {
 		if change.After == nil {
 			if err := columnEditor(e).recordLastExpressions(change); err != nil {
-				return err
+				return nil, err
 			}
 		}
-		if change.Before != nil || change.Rows != schema.RowsCopied || e.getSettings().Generation == 0 {
+		isPublishedParent := change.Parent != nil && change.Parent.IsPublished
+		if change.Before != nil || change.Rows != schema.RowsCopied && !isPublishedParent || e.getSettings().Generation == 0 {
 			continue
 		}
 		table, err := e.readTable(change)
+		if err == nil && !isPublishedParent && table.Follows(change.GetTableOID()) && table.IsPartition && table.Ownership.State == store.ObjectRetired {
+			err = columnEditor(e).relaxFormerRootColumns(change, table)
+		}
 		if err != nil {
-			return err
-		} else if !table.Follows(change.GetTableOID()) || !table.IsReplicated {
+			return nil, err
+		} else if !table.Follows(change.GetTableOID()) || !table.IsReplicated && !isPublishedParent {
 			continue
 		}
-		hasMissed, records := table.Ownership.IsOwned() && e.hasMissedRetirement(change, table), e.store
-		// Release 0.2.0 recorded neither the publisher's OID nor a retirement.
-		if !hasMissed && table.Ownership == (store.Ownership{State: store.ObjectProvided}) {
-			if hasMissed, err = e.wasOutsideSlice(table, listEarlierTargets); err != nil {
-				return err
+		if !isPublishedParent {
+			if err = e.checkReturningTable(change, table, listEarlierTargets); err != nil {
+				return nil, err
 			}
-			records = e.outerConnection.store // a Copy entry chooses its guards by the committed records
 		}
-		if hasMissed {
-			table.Ownership = store.Ownership{State: store.ObjectRetired, PublisherOID: change.GetTableOID()}
-			err = records.RetireTableAtUnknownTime(e.sessionContext, table.OID, change.GetTableOID())
-		}
-		if err == nil {
-			err = columnEditor(e).requireNoOverwrittenColumn(change, table)
-		}
-		if err == nil {
-			err = e.dropMissedConstraints(change, table)
+		missed, err := e.readMissedChange(change, table)
+		if err == nil && missed != nil && !isPublishedParent {
+			err = e.dropMissedConstraints(change, missed, table)
 		}
 		if err != nil {
+			return nil, err
+		} else if missed != nil && ddl.HasMissedColumnChange(missed.TableChange) {
+			missedChanges = append(missedChanges, missed)
+		}
+	}
+	return missedChanges, nil
+}
+
+// checkReturningTable retires a table that has missed its retirement, and refuses one whose copy would overwrite a subscriber-only column.
+func (e tableClaimer) checkReturningTable(change *schema.TableChange, table *ddl.Table, listEarlierTargets func() (map[schema.TableName]bool, error)) (err error) {
+	hasMissed, records := table.Ownership.IsOwned() && e.hasMissedRetirement(change, table), e.store
+	// Release 0.2.0 recorded neither the publisher's OID nor a retirement.
+	if !hasMissed && table.Ownership == (store.Ownership{State: store.ObjectProvided}) {
+		if hasMissed, err = e.wasOutsideSlice(table, listEarlierTargets); err != nil {
+			return err
+		}
+		records = e.outerConnection.store // a Copy entry chooses its guards by the committed records
+	}
+	if hasMissed {
+		table.Ownership = store.Ownership{State: store.ObjectRetired, PublisherOID: change.GetTableOID()}
+		if err = records.RetireTableAtUnknownTime(e.sessionContext, table.OID, change.GetTableOID()); err != nil {
 			return err
 		}
 	}
-	return nil
+	return columnEditor(e).requireNoOverwrittenColumn(change, table)
 }
 
-// dropMissedConstraints compares a returning table with the definition that it had when it left the slice.
-func (e tableClaimer) dropMissedConstraints(change *schema.TableChange, table *ddl.Table) error {
-	if table.Ownership.State != store.ObjectRetired || change.After.Definition == nil {
+// dropMissedConstraints takes the result of readMissedChange for change.
+func (e tableClaimer) dropMissedConstraints(change *schema.TableChange, missed *missedChange, table *ddl.Table) (err error) {
+	if missed.Before.Definition == nil || missed.After.Definition == nil {
 		return nil
-	}
-	departure, err := e.store.ID.ReadDeparture(e.sessionContext, e.store.Conn, table.OID)
-	before := departure.Version
-	if before == nil || before.Definition == nil || before.Table.OID != change.GetTableOID() {
-		return err
 	}
 	runner := e.selectChanges(change)
 	generate := func(g *ddl.Generator) {
-		g.DropMissedConstraints(&schema.TableChange{Before: before, After: change.After})
+		g.DropMissedConstraints(missed.TableChange, missed.hasSameAncestors && table.IsPartition)
 	}
 	if generator, err := runner.generateStatements(generate); err != nil || generator.Statements == nil {
 		return err
@@ -188,12 +200,16 @@ func (e tableClaimer) listUnwrittenTables() (oids []pg.OID, err error) {
 	return oids, nil
 }
 
+const mayBeRewrittenSQL = `
+WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+SELECT EXISTS (SELECT FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree)) AND relfilenode NOT IN (0, oid) AND age(xmin) <= 0)`
+
 // renewRetirements retires those results of listUnwrittenTables again whose rows the message has changed.
 func (e tableClaimer) renewRetirements(oids []pg.OID) error {
 	for _, oid := range oids {
 		// hasLaterRows misses the rows of the current transaction until a later one has ended.
 		var mayBeRewritten bool
-		if err := e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1 AND relfilenode NOT IN (0, oid) AND age(xmin) <= 0)", oid).Scan(&mayBeRewritten); err != nil {
+		if err := e.store.Conn.QueryRow(e.sessionContext, mayBeRewrittenSQL, oid).Scan(&mayBeRewritten); err != nil {
 			return err
 		}
 		if hasRows, err := e.hasLaterRows(oid); err != nil {

@@ -43,10 +43,12 @@ func (e schemaEditor) applyChanges() error {
 		return err
 	}
 	e.schema.updateTrees(e.changes)
-	if err := tableClaimer(e).checkReturningTables(); err != nil {
+	missedChanges, err := tableClaimer(e).checkReturningTables()
+	if err != nil {
 		return err
+	} else if missedChanges == nil {
+		e.omitReadyTables()
 	}
-	e.omitReadyTables()
 	for _, step := range []func() error{tableClaimer(e).adoptParents, typeEditor(e).commitLabels, tableNamer(e).acceptReleasedNames, tableNamer(e).recordFormerNames} {
 		if err := step(); err != nil {
 			return err
@@ -69,6 +71,9 @@ func (e schemaEditor) applyChanges() error {
 	err = tableNamer(e).assignTableNames()
 	if err == nil {
 		err = tableNamer(e).requireNoStaleReaders()
+	}
+	if err == nil {
+		err = columnEditor(e).followMissedColumns(missedChanges)
 	}
 	var unwrittenOIDs []pg.OID
 	if err == nil {

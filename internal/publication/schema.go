@@ -232,9 +232,11 @@ func (d *changeDescriber) describeTableChange(predecessor, target *Table, needsC
 		// The copy neither frees the range of a removed partition, nor tells which rows a subscriber must keep.
 		if previous != nil {
 			result.Removals = d.listRemovedPartitions(previous, target)
+		} else {
+			result.DescribeDroppedColumns(target.relation)
 		}
 		if previous == nil && result.After.Definition != nil && d.state.Database.MajorVersion >= firstUnvalidatedNotNullVersion {
-			result.After.Definition.NotNullColumns = nil
+			result.After.Definition.HideNotNullColumns()
 		}
 	case previous == nil:
 		result.Rows = schema.RowsCreated

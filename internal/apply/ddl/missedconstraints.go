@@ -7,8 +7,8 @@ import (
 )
 
 // DropMissedConstraints drops the constraints that a returning table had in change.Before, when it left the slice, and
-// lacks in change.After. It keeps the keys, which nothing would replace, and what the table inherits.
-func (g *Generator) DropMissedConstraints(change *schema.TableChange) {
+// lacks in change.After. It keeps the keys, which nothing would replace, and without includesInherited what the table inherits.
+func (g *Generator) DropMissedConstraints(change *schema.TableChange, includesInherited bool) {
 	table := g.Catalog.Tables[change.After.Table.Name]
 	change = &schema.TableChange{Before: selectComparableDefinition(change.Before, change.After), After: change.After}
 	for _, index := range table.Indexes {
@@ -16,19 +16,16 @@ func (g *Generator) DropMissedConstraints(change *schema.TableChange) {
 			table.Constraints = slices.DeleteFunc(table.Constraints, func(constraint Constraint) bool { return constraint.IndexOID == index.OID })
 		}
 	}
-	table.Constraints = slices.DeleteFunc(table.Constraints, func(constraint Constraint) bool { return constraint.IsInherited })
+	table.Constraints = slices.DeleteFunc(table.Constraints, func(constraint Constraint) bool { return constraint.IsInherited && !includesInherited })
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index Index) bool { return index.IsPrimary || index.IsIdentity || !index.IsUnique })
-	firstIndex := len(g.Statements)
+	defer g.permitRemainingConstraints(len(g.Statements))
 	g.followTableConstraints(change, table)
 	g.dropIndexes(change, table)
 	for _, after := range change.After.Table.Columns {
-		if column := table.FindColumn(after.Name); column != nil && column.OwnerOID == table.OID && isRelaxed(change, after.Number) {
+		column := table.findCounterpart(change.GetTableOID(), after.Number, after.Name)
+		if column != nil && (column.OwnerOID == table.OID || includesInherited) && isRelaxed(change, after.Number) {
 			g.dropNotNull(table, column)
 		}
-	}
-	// The rows may well satisfy a constraint that has to stay.
-	for index := firstIndex; index < len(g.Statements); index++ {
-		g.Statements[index].IgnoredStates = []string{classAccessRuleViolation, stateDependentObjects}
 	}
 }
 
@@ -40,8 +37,20 @@ func selectComparableDefinition(before, after *schema.SliceTable) *schema.SliceT
 		return constraint.Domain == 0 && (len(constraint.Columns) == 0 || slices.ContainsFunc(constraint.Columns, isUnpublished))
 	})
 	definition.Indexes = slices.DeleteFunc(slices.Clone(definition.Indexes), func(index schema.Index) bool { return slices.ContainsFunc(index.Columns, isUnpublished) })
-	if len(after.Definition.NotNullColumns) == 0 { // as for any table that enters the slice from PostgreSQL 18
-		definition.NotNullColumns = nil
-	}
 	return &schema.SliceTable{Table: before.Table, Definition: &definition}
+}
+
+// DropMissedNotNull makes the named columns nullable, unless a key or a missing privilege prevents that.
+func (g *Generator) DropMissedNotNull(table *Table, names []string) {
+	defer g.permitRemainingConstraints(len(g.Statements))
+	for _, name := range names {
+		g.dropNotNull(table, table.FindColumn(name))
+	}
+}
+
+// permitRemainingConstraints lets the statements from firstIndex on fail. The rows may well satisfy a constraint that has to stay.
+func (g *Generator) permitRemainingConstraints(firstIndex int) {
+	for index := firstIndex; index < len(g.Statements); index++ {
+		g.Statements[index].IgnoredStates = []string{classAccessRuleViolation, stateDependentObjects}
+	}
 }

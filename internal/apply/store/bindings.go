@@ -68,6 +68,8 @@ func (s *Store) ReplacePublisher(ctx context.Context, systemID pg.SystemID) erro
 	_, err := s.Conn.Exec(ctx, `WITH known AS (SELECT FROM pgfanout.publishers WHERE subscription_id = $1 AND system_id = $2),
 		objects AS (UPDATE pgfanout.owned_objects SET publisher_oid = 0 WHERE `+isOutdated+`),
 		types AS (UPDATE pgfanout.source_types SET publisher_oid = 0 WHERE subscription_id = $1 AND NOT EXISTS (TABLE known)),
+		departures AS (UPDATE pgfanout.departures SET definition = NULL WHERE NOT EXISTS (TABLE known)
+			AND ownership_id IN (SELECT id FROM pgfanout.owned_objects WHERE subscription_id = $1)),
 		columns AS (DELETE FROM pgfanout.replicated_columns WHERE `+isOutdated+`)
 		`+publisherUpsertSQL, s.ID, fmt.Sprint(systemID))
 	return err

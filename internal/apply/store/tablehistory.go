@@ -23,7 +23,7 @@ type TableHistory struct {
 	// UserRowCondition is the WHERE clause that excludes the rows which an extension has inserted, if any.
 	UserRowCondition  string
 	PublisherOID      pg.OID // of the table from which the rows came, or 0
-	HasLocalColumns   bool   // the subscription has neither written nor created them
+	HasLocalColumns   bool   // the subscription has neither created them, nor written them directly or through an ancestor
 	HasPairingConsent bool   // see GetPairingConsentSQL
 	// DefaultColumns lists the columns whose default is a constant of a built-in type, and DefaultValues those constants as SQL.
 	DefaultColumns, DefaultValues []string
@@ -46,7 +46,9 @@ var tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
 	coalesce((pgfanout.get_ownership($1, $2)).publisher_oid, 0),
 	EXISTS (SELECT FROM pg_attribute WHERE attrelid = $2 AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
 		AND attnum <> ALL (ARRAY(SELECT attnum FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND table_oid = $2 AND recorded_oid = $2
-			UNION ALL SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $2))),
+			UNION ALL SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $2))
+		AND attname <> ALL (ARRAY(SELECT a.attname FROM pgfanout.replicated_columns r JOIN pg_attribute a ON (a.attrelid, a.attnum) = (recorded_oid, r.attnum)
+			WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2))) AND recorded_oid = table_oid))),
 	EXISTS (SELECT FROM pgfanout.pairing_consents WHERE subscription_id = $1), defaults.*
 FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state,
 	(SELECT array_agg((SELECT attname::text FROM pg_attribute WHERE attrelid = $2 AND attnum = adnum)), array_agg(` + sqlconn.FormatUnicodeEscapes("pg_get_expr(adbin, 0)") + `)

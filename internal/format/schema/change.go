@@ -96,7 +96,7 @@ type TableChange struct {
 	Inheritance []Inheritance
 	AddedValue  *AddedValue
 	// DroppedColumns lists the numbers of the columns of Before that no longer exist. Others that After
-	// lacks have only left the slice.
+	// lacks have only left the slice. For a change without Before, see DescribeDroppedColumns.
 	DroppedColumns []int16
 	// UpdatedColumns is set in a change without another effect. It lists the numbers of the columns whose values may have
 	// passed to other rows by changes that the stream omits, because a rewrite follows.
