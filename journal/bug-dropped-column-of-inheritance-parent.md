@@ -1,13 +1,23 @@
-# Dropping a parent's column that an inheritance child keeps stops the subscription (open)
+# Dropping a parent's column that an inheritance child keeps stopped the subscription
 
 **Finder.** An independent test of applications, by a model. Release 0.3.0 has the bug too.
 
-**Symptom.** A child was made by `LIKE` and `INHERIT`. `DROP COLUMN` of its parent stops with `schema_changes = "all"`, and by default once the name is used again.
+**Symptom.** A child was made by `LIKE` and `INHERIT`. `DROP COLUMN` of its parent stopped with `schema_changes = "all"`, and by default once the name was used again,
+or the child renamed or converted its column. A generated column that the child kept silently lost its expression.
 
-**Cause.** `requireWholeHierarchy` counts the child as affected by the drop, although its column is local. By default, renaming the retired column would indeed rename the child's.
+**Cause.** `requireWholeHierarchy` counted the child as affected by the drop, although its column is local. By default the parent's retired column stays shared with the child's.
 
-**Considered,** not built: separating the child for that statement, and adding the inheritance again at the end of the entry.
+**Fix.** The children that keep the column are separated for the one statement that drops or renames the parent's, and then inherit again. A child's rename or conversion
+first gives the parent's retired column the name `NAME_dropped_N`. A retired generated column keeps its expression while a child needs it.
 
-**Cost.** None.
+**Cost.** A few catalog queries for each dropped, released or converted column. Those children's columns and constraints become local.
 
-**Test.** `testbed/bugs/applications/dropped_column_of_inheritance_parent_blocks.sh`, which is expected to fail.
+**Test.** `testbed/bugs/applications/dropped_column_of_inheritance_parent_blocks.sh` and `testbed/compat/testdata/kept_columns.txt`.
+
+## Children that the applier has created
+
+The applier links a child by `INHERIT`, so all its columns and constraints are local. Two stops followed from that on PostgreSQL 18.
+
+- The scenarios above found that a column's `NOT NULL` could not be dropped in a grandchild whose name precedes its parent's. The changes of parents now come first.
+- A test of returning tables, by a model, found that `ALTER COLUMN TYPE` failed, because the child's `NOT NULL` has another name than the parent's.
+  It now gets the parent's name before the conversion.

@@ -83,6 +83,7 @@ func (e schemaEditor) applyChanges() error {
 	if err == nil {
 		err = tableDetacher(e).removeAllInheritance(remaining)
 	}
+	sortByInheritance(remaining)
 	slices.SortStableFunc(remaining, func(a, b *schema.TableChange) int { return e.getChangeRank(a) - e.getChangeRank(b) })
 	convertedCount := 0
 	for index, change := range remaining {

@@ -53,6 +53,9 @@ func (e *ddlRunner) runRequired(generate func(*ddl.Generator)) error {
 	if err = e.requireUnsharedTypes(generator); err != nil {
 		return err
 	}
+	if generator.Statements, err = e.adaptToInheritance(generator.Statements); err != nil {
+		return err
+	}
 	for _, check := range generator.Checks {
 		if err = e.explainRefusal(e.executeSQL(check.SQL), check, generator.Statements); err != nil {
 			return e.addTableToRefusal(err)

@@ -173,6 +173,7 @@ func (g *Generator) followDrop(table *Table, column *Column) {
 	if g.FollowsAll || column.IsVirtual {
 		statement := g.addStatement("ALTER TABLE %s DROP COLUMN %s", column.Owner, column.quoteName())
 		statement.HierarchyRoot, statement.Subject = column.Owner, column.getSubject()
+		statement.RemovedColumn = column.describeRemoval()
 	} else {
 		g.retireColumn(table, column)
 		g.addInternalStatement(store.GetSourceDropSQL(store.ColumnID{Table: table.OID, Number: column.Number}))
@@ -192,7 +193,9 @@ func (g *Generator) retireColumn(table *Table, column *Column) {
 	}
 	switch {
 	case column.IsGenerated:
-		g.alterColumn(column, "DROP EXPRESSION")
+		removal := column.describeRemoval()
+		removal.IsExpressionOnly = true
+		g.alterColumn(column, "DROP EXPRESSION").RemovedColumn = removal
 	case column.IsIdentity:
 		g.dropIdentity(column)
 	case column.HasDefault:
@@ -249,12 +252,21 @@ func (g *Generator) releaseColumnName(table *Table, column *Column) {
 	wasDropped := column.IsDropped
 	g.retireColumn(table, column)
 	g.requireNoReaders(column, nil)
-	name := column.Name
-	column.Name = FormatSuffixedName(name, "dropped", column.Number)
 	// A column that another table of the hierarchy still receives must keep its name.
-	if statement := g.renameColumn(column, name, column.Name); wasDropped {
-		statement.RetiredColumn = name
+	if statement := g.renameRetiredColumn(table, column); wasDropped {
+		statement.RetiredColumn = statement.RemovedColumn.Name
 	}
+}
+
+func (g *Generator) renameRetiredColumn(table *Table, column *Column) *Statement {
+	removal, suffix := column.describeRemoval(), column.Number
+	for table.FindColumn(FormatSuffixedName(removal.Name, "dropped", suffix)) != nil { // as after ExcludeChildren
+		suffix++
+	}
+	column.Name = FormatSuffixedName(removal.Name, "dropped", suffix)
+	statement := g.renameColumn(column, removal.Name, column.Name)
+	removal.RetiredName, statement.RemovedColumn = column.Name, removal
+	return statement
 }
 
 // recordFormerName precedes the rename or the retirement of a column.

@@ -27,15 +27,24 @@ func GetSourceDropSQL(column ColumnID) string {
 // ListColumnReceivers returns the tables at or below rootSQL that have received a retired column, and lack its record of
 // GetSourceDropSQL. It returns none if no table has that record, because release 0.3 wrote none.
 func (s *Store) ListColumnReceivers(ctx context.Context, rootSQL, column string) ([]schema.TableName, error) {
+	return s.listColumnReceivers(ctx, rootSQL, column, true)
+}
+
+// ListTablesWithoutSourceDrop is ListColumnReceivers that also returns the tables in which release 0.3 may have retired the column.
+func (s *Store) ListTablesWithoutSourceDrop(ctx context.Context, rootSQL, column string) ([]schema.TableName, error) {
+	return s.listColumnReceivers(ctx, rootSQL, column, false)
+}
+
+func (s *Store) listColumnReceivers(ctx context.Context, rootSQL, column string, needsAnyRecord bool) ([]schema.TableName, error) {
 	rows, _ := s.Conn.Query(ctx, `
 		WITH RECURSIVE tree (member) AS (SELECT $2::text::regclass::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member),
 		columns AS MATERIALIZED (SELECT attrelid, attnum, (attrelid, attnum::int4::oid) IN (
 				SELECT table_oid, source_oid FROM pgfanout.former_columns WHERE table_oid = ANY (ARRAY(TABLE tree)) AND source_attnum = $4) AS is_dropped
 			FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE tree)) AND attname = $3)
 		SELECT (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname FROM pg_class WHERE oid = ANY (ARRAY(
-			SELECT attrelid FROM columns c WHERE NOT is_dropped AND (SELECT bool_or(is_dropped) FROM columns)
+			SELECT attrelid FROM columns c WHERE NOT is_dropped AND (SELECT bool_or(is_dropped) OR NOT $5 FROM columns)
 				AND EXISTS (SELECT FROM pgfanout.replicated_columns r WHERE subscription_id = $1 AND table_oid = attrelid AND r.attnum = c.attnum)))`,
-		s.ID, rootSQL, column, droppedSourceNumber) // CollectRows returns the error
+		s.ID, rootSQL, column, droppedSourceNumber, needsAnyRecord) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
 }
 

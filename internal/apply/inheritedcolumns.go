@@ -1,0 +1,119 @@
+package apply
+
+import (
+	"cmp"
+	"slices"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// sortByInheritance puts the change of a parent before those of its children. A child that has been linked by INHERIT
+// can lose a column or a constraint only after its parents have.
+func sortByInheritance(changes []*schema.TableChange) {
+	depths := map[pg.OID]int{}
+	for hasGrown := true; hasGrown; {
+		hasGrown = false
+		for _, change := range changes {
+			for _, link := range change.Inheritance {
+				if depth := depths[link.ParentOID] + 1; link.State != schema.LinkRemoved && depth > depths[change.GetTableOID()] && depth <= len(changes) {
+					depths[change.GetTableOID()], hasGrown = depth, true
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b *schema.TableChange) int { return depths[a.GetTableOID()] - depths[b.GetTableOID()] })
+}
+
+// adaptToInheritance returns statements, with those that their column changes need in an inheritance tree.
+func (e *ddlRunner) adaptToInheritance(statements []ddl.Statement) (adapted []ddl.Statement, err error) {
+	for _, statement := range statements {
+		replacements := []ddl.Statement{statement}
+		if statement.RemovedColumn != nil {
+			replacements, err = e.adaptColumnRemoval(statement)
+		} else if statement.IsConversion {
+			replacements, err = e.adaptConversion(statement)
+		}
+		if err != nil {
+			return nil, err
+		}
+		adapted = append(adapted, replacements...)
+	}
+	return adapted, nil
+}
+
+func (e *ddlRunner) adaptConversion(statement ddl.Statement) (statements []ddl.Statement, err error) {
+	links, err := ddl.ReadInheritanceLinks(e.sessionContext, e.store.Conn, statement.Subject.Relation)
+	if len(links) > 0 {
+		statements, err = ddl.AlignNotNullNames(e.sessionContext, e.store.Conn, statement.Subject, links)
+	}
+	return append(statements, statement), err
+}
+
+// adaptColumnRemoval excludes the children that keep a column which their parent loses, as after LIKE and INHERIT or DROP COLUMN with ONLY.
+func (e *ddlRunner) adaptColumnRemoval(statement ddl.Statement) ([]ddl.Statement, error) {
+	removal, unchanged := statement.RemovedColumn, []ddl.Statement{statement}
+	links, err := ddl.ReadInheritanceLinks(e.sessionContext, e.store.Conn, removal.OwnerOID)
+	if len(links) == 0 {
+		return unchanged, err
+	}
+	keepsColumn, err := e.readColumnRetention(removal)
+	if isKept, isWritten := keepsColumn[removal.OwnerOID]; isKept || !isWritten {
+		return unchanged, err
+	}
+	for hasGrown := true; hasGrown; {
+		hasGrown = false
+		for _, link := range links {
+			switch isKept, isWritten := keepsColumn[link.ChildOID]; {
+			case isKept || !keepsColumn[link.ParentOID]:
+			case isWritten: // the publisher lacks this link, which requireWholeHierarchy reports
+				return unchanged, nil
+			default:
+				keepsColumn[link.ChildOID], hasGrown = true, true
+			}
+		}
+	}
+	links = slices.DeleteFunc(links, func(link ddl.InheritanceLink) bool { return !keepsColumn[link.ChildOID] || keepsColumn[link.ParentOID] })
+	return ddl.ExcludeChildren(e.sessionContext, e.store.Conn, statement, links)
+}
+
+// readColumnRetention returns, for each table at or below the owner of removal that receives rows, whether the publisher may still have its column.
+func (e *ddlRunner) readColumnRetention(removal *ddl.ColumnRemoval) (map[pg.OID]bool, error) {
+	names, err := e.store.ListWrittenTables(e.sessionContext, removal.OwnerSQL)
+	keeperNames := names
+	if err == nil && removal.RetiredName != "" {
+		keeperNames, err = e.listRetiredColumnReceivers(removal.OwnerSQL, removal.Name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	isKeeper := map[schema.TableName]bool{}
+	for _, name := range keeperNames {
+		isKeeper[name] = true
+	}
+	for _, change := range e.messageChanges {
+		if change.After != nil && ddl.DropsColumn(change, removal.Name) {
+			isKeeper[change.After.Table.Name] = false
+		}
+	}
+	descendants, err := e.readDescendants(removal.OwnerOID)
+	keepsColumn := map[pg.OID]bool{}
+	for _, name := range names {
+		keepsColumn[cmp.Or(descendants[name].OID, removal.OwnerOID)] = isKeeper[name]
+	}
+	return keepsColumn, err
+}
+
+// listRetiredColumnReceivers returns the tables at or below rootSQL that published a retired column before the entry, and have not dropped it since.
+func (e *ddlRunner) listRetiredColumnReceivers(rootSQL, column string) ([]schema.TableName, error) {
+	if e.getSettings().Generation == 0 { // a resync may have skipped any drop
+		return nil, nil
+	}
+	names, err := e.store.ListTablesWithoutSourceDrop(e.sessionContext, rootSQL, column)
+	if len(names) == 0 {
+		return nil, err
+	}
+	isPublished, err := e.listTargets(e.sessionContext, 0, []byte(column))
+	return slices.DeleteFunc(names, func(name schema.TableName) bool { return !isPublished[name] }), err
+}
