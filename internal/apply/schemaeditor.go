@@ -49,6 +49,9 @@ func (e schemaEditor) applyChanges() error {
 	} else if missedChanges == nil {
 		e.omitReadyTables()
 	}
+	if err := columnEditor(e).recordUnrecordedColumns(); err != nil {
+		return err
+	}
 	for _, step := range []func() error{tableClaimer(e).adoptParents, typeEditor(e).commitLabels, tableNamer(e).acceptReleasedNames, tableNamer(e).recordFormerNames} {
 		if err := step(); err != nil {
 			return err

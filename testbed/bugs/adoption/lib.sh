@@ -1,0 +1,19 @@
+# Functions for subscribers without records of their columns.
+. "$(dirname "$0")/../known/lib.sh"
+# start_subscription leaves subscription s streaming, after an adoption or, with VARIANT=restore, after a dump and restore of the subscriber.
+start_subscription() {
+  if [ "${VARIANT:-}" = restore ]; then
+    start_replication
+    stop_applier
+    "$PG_BIN/pg_dump" "$(format_dsn "$SUBSCRIBER_PORT")" >dump.sql || fail_setup "pg_dump"
+    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
+      query_subscriber <dump.sql >/dev/null || fail_setup "restore"
+  else
+    query_subscriber "CREATE SUBSCRIPTION builtin CONNECTION '$(format_dsn "$PUBLISHER_PORT")' PUBLICATION p" 2>/dev/null
+    wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT DISTINCT srsubstate FROM pg_subscription_rel" r || fail_setup "built-in copy"
+    write_config; start_relay
+    wait_until 30 is_relay_streaming && "$PGFANOUT" adopt s --from-subscription builtin || fail_setup "adopt"
+  fi
+  start_applier
+  wait_for_subscriber 30 || fail_setup "start of the applier"
+}
