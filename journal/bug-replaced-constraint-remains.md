@@ -24,6 +24,7 @@ has repair SQL that drops it (`dropped_index_rejects_later_rows`). It is not dro
 Both give the same definitions, and a relay that starts after the drop cannot know of it. Dropping it would remove the owner's constraints, which several scenarios of `privileges.txt` create.
 Dropping it only once a row violates it was rejected too, since that is when an owner relies on it.
 A list of each domain's dropped constraints in the relay's catalog would help if the relay saw the drop. It needs new formats of the checkpoint and the log, and was not built.
+Nor was a marked row in the existing formats: a relay that reads the catalog after the drop would lack it, and so log other definitions than its peer.
 The conflict therefore has repair SQL that drops the constraint, which a scenario runs.
 
 **Cost.** Not measured.

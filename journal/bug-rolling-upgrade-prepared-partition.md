@@ -9,9 +9,12 @@ and the applier's own check of a verdict disregarded partitions.
 
 **Fix.** A verdict with a new partition requires a copy unless the transaction was prepared with a schema change, adopted or skipped.
 
-**Open.** The variant. Adding the table definitions that the upgraded log still lacks to each PREPARE and verdict with DDL did not help, and was undone.
-Release 0.1.0 did not decode a partition's bound, and the query that completes the definitions cannot see a prepared transaction's partition. As under 0.1.0, the operator creates it.
+**Failed attempt** for the variant. Adding the table definitions that the upgraded log still lacks to each PREPARE and verdict with DDL did not help, and was undone.
+Release 0.1.0 did not decode a partition's bound, and the query that completes the definitions cannot see a prepared transaction's partition.
+
+**Fix** for the variant. At the commit of a transaction that 0.1.0 has prepared, the relay reads the bounds of its partitions by SQL. If that query fails, or the
+commit is not visible within 10 s, the relay continues without them, and the operator creates the partition as under 0.1.0.
 
 **Test.** The script.
 
-**Cost.** One query for each verdict with a new partition.
+**Cost.** One query for each verdict with a new partition. The relay reads the publisher's catalog once for each such transaction of 0.1.0.

@@ -61,6 +61,8 @@ type Decoder struct {
 	standbyRedoLSN  pg.LSN
 	limits          limits // defaultLimits, except in tests
 
+	connectPublisher publisherConnector // nil before CompleteDefinitions
+
 	reader         *wal.Reader        // belongs to Parse, and may be ahead of cursor
 	cursor         wal.Cursor         // after the last decoded record
 	transactionEnd wal.TransactionEnd // reused for each record

@@ -97,6 +97,7 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 	}
 	var change *schema.Change
 	if header.Kind == entry.CommitPrepared {
+		d.completeVersion1Bounds(t)
 		change = d.entries.commitCatalog(t)
 		d.adaptToVersion1Prepare(t, change)
 	} else {

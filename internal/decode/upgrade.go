@@ -2,20 +2,24 @@ package decode
 
 import (
 	"context"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
 
+type publisherConnector = func() (*pgx.Conn, error)
+
 // CompleteDefinitions lets a decoder that was restored from a checkpoint of an earlier version read the table definitions
-// that it lacks; any other does not call connect. logEndLSN is the end of the change log, which ignores the
+// that it lacks; it keeps connect for completeVersion1Bounds. logEndLSN is the end of the change log, which ignores the
 // entries up to there.
 func (d *Decoder) CompleteDefinitions(ctx context.Context, logEndLSN pg.LSN, connect func() (*pgx.Conn, error)) error {
-	d.logEndLSN = logEndLSN
+	d.logEndLSN, d.connectPublisher = logEndLSN, connect
 	if !d.mirror.LacksDefinitions() {
 		return nil
 	}
@@ -52,4 +56,36 @@ func (d *Decoder) adaptToVersion1Prepare(t *transaction, change *schema.Change) 
 		change.Created = nil
 		change.Refills = nil
 	}
+}
+
+const (
+	boundQueryTimeout  = 10 * time.Second
+	commitPollInterval = 20 * time.Millisecond
+)
+
+// completeVersion1Bounds precedes the commit of a prepared transaction, whose partitions CompleteDefinitions could not see.
+// An error must not stop the relay. It leaves them without bounds, so that a subscriber stops at the first row that needs one.
+func (d *Decoder) completeVersion1Bounds(t *transaction) {
+	if t.prepareLSN >= d.version1EndLSN || d.connectPublisher == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), boundQueryTimeout)
+	defer cancel()
+	_ = d.mirror.CompleteBounds(ctx, t.xid, func() (*pgx.Conn, error) {
+		conn, err := d.connectPublisher()
+		if err != nil {
+			return nil, err
+		}
+		// The commit becomes visible only after its record is flushed.
+		for isPrepared := true; isPrepared && err == nil; {
+			err = conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_catalog.pg_prepared_xacts WHERE transaction OPERATOR(pg_catalog.=) $1::pg_catalog.xid)", uint32(t.xid)).Scan(&isPrepared)
+			if err == nil && isPrepared {
+				err = task.Sleep(ctx, commitPollInterval)
+			}
+		}
+		if err != nil {
+			sqlconn.Close(conn)
+		}
+		return conn, err
+	})
 }

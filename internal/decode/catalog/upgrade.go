@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 
 	"github.com/jackc/pgx/v5"
@@ -89,6 +90,38 @@ func (m *Mirror) CompleteDefinitions(ctx context.Context, conn *pgx.Conn) error 
 	return nil
 }
 
+// CompleteBounds reads by SQL the partition bounds of the pg_class rows that version 1 has decoded for the transaction xid.
+// It precedes Commit, and calls connect only if there are any. A table stays without a bound if it no longer exists or has another parent.
+func (m *Mirror) CompleteBounds(ctx context.Context, xid pg.XID, connect func() (*pgx.Conn, error)) error {
+	open := m.transactions[xid]
+	lacksBound := func(logged operation) bool {
+		if logged.key.group.catalog != pgClass || logged.row == nil {
+			return false
+		}
+		class := logged.row.split()
+		return isUserTable(&class) && class.getBool(classIsPartition) && lacksFields(logged.row, pgClass)
+	}
+	if open == nil || !slices.ContainsFunc(open.operations, lacksBound) {
+		return nil
+	}
+	conn, err := connect()
+	if err != nil {
+		return err
+	}
+	defer sqlconn.Close(conn)
+	var current *Mirror
+	if err = runInSnapshot(ctx, conn, func() (err error) { current, err = queryMirror(ctx, conn); return err }); err != nil {
+		return err
+	}
+	for index, logged := range open.operations {
+		parentKey := makeKey(pgInherits, logged.key.group.oid, 1)
+		if source := current.committed.getRow(logged.key); lacksBound(logged) && source != nil && slices.Equal(open.getRow(parentKey), current.committed.getRow(parentKey)) {
+			open.operations[index].row = completeFields(logged.row, source, pgClass)
+		}
+	}
+	return nil
+}
+
 // completePages adds the summaries of the pages that the cache lacks. They have the publisher's present LSN, so that
 // an earlier record, for which they may be wrong, discards them.
 func (m *Mirror) completePages(ctx context.Context, conn *pgx.Conn) error {
@@ -122,12 +155,16 @@ func (m *Mirror) completeRow(key rowKey, source row) {
 	if !exists && slices.Contains([]catalogID{pgPartitionedTable, pgConstraint, constraintsByDomain, pgAttrdef}, key.group.catalog) {
 		rows.putRow(key, source)
 	}
-	if fieldCount, hasNewFields := earlierFieldCounts[key.group.catalog]; exists && hasNewFields && lacksFields(stored, key.group.catalog) {
-		completed := source.split()
-		known := stored.split()
-		copy(completed[:], known[:fieldCount])
-		rows.putRow(key, completed.join(key.group.catalog))
+	if _, hasNewFields := earlierFieldCounts[key.group.catalog]; exists && hasNewFields && lacksFields(stored, key.group.catalog) {
+		rows.putRow(key, completeFields(stored, source, key.group.catalog))
 	}
+}
+
+// completeFields returns stored with the fields of source that an earlier checkpoint lacks.
+func completeFields(stored, source row, id catalogID) row {
+	completed, known := source.split(), stored.split()
+	copy(completed[:], known[:earlierFieldCounts[id]])
+	return completed.join(id)
 }
 
 // AnnounceDefinitions adds all relations to the result of Commit, once after CompleteDefinitions.
