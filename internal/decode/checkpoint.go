@@ -36,8 +36,7 @@ func (d *Decoder) StartCheckpoint() (*Checkpoint, error) {
 			}
 		}
 	}
-	contents := append(d.directory.takeSpareContents(), checkpointMagic...)
-	contents = codec.AppendChecksum(d.appendState(binary.LittleEndian.AppendUint32(contents, checkpointVersion)), 0)
+	contents := d.encodeState(binary.LittleEndian.AppendUint32([]byte(checkpointMagic), checkpointVersion)).AppendChecksum()
 	return d.directory.newCheckpoint(d.GetPosition(), contents, d.transactions.listFiles()), nil
 }
 

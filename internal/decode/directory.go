@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
+	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
 )
@@ -23,7 +23,7 @@ type Checkpoint struct {
 
 	directory  *directory
 	sequence   int64
-	contents   []byte
+	contents   codec.Parts
 	spillFiles []spillFile // copies, whose sizes are those at Position
 }
 
@@ -55,16 +55,6 @@ type directory struct {
 	stateMutex   sync.Mutex
 	lastSequence int64 // of the last checkpoint that was started
 	retiredFiles []retiredFile
-
-	spareContents atomic.Pointer[[]byte] // of the last committed checkpoint
-}
-
-// takeSpareContents returns an empty buffer for the next checkpoint.
-func (d *directory) takeSpareContents() []byte {
-	if spare := d.spareContents.Swap(nil); spare != nil && cap(*spare) < 2*len(*spare) {
-		return (*spare)[:0]
-	}
-	return nil
 }
 
 // removeUnusedFiles removes the decoder's files other than the named ones.
@@ -86,7 +76,7 @@ func (d *directory) removeUnusedFiles(usedNames []string) error {
 }
 
 // newCheckpoint returns the next checkpoint, which refers to the current contents of files.
-func (d *directory) newCheckpoint(position pg.Position, contents []byte, files []*spillFile) *Checkpoint {
+func (d *directory) newCheckpoint(position pg.Position, contents codec.Parts, files []*spillFile) *Checkpoint {
 	d.stateMutex.Lock()
 	defer d.stateMutex.Unlock()
 	d.lastSequence++
@@ -140,8 +130,6 @@ func (c *Checkpoint) Commit() error {
 		return d.err
 	}
 	d.committed = c
-	spare := c.contents
-	d.spareContents.Store(&spare)
 	c.contents = nil
 	var err error
 	for _, file := range d.takeRetiredFiles(c.sequence) {
@@ -171,7 +159,7 @@ func (c *Checkpoint) writeFiles() error {
 			return err
 		}
 	}
-	return vfs.ReplaceFile(d.filesystem, filepath.Join(d.path, checkpointFileName), c.contents)
+	return vfs.ReplaceFile(d.filesystem, filepath.Join(d.path, checkpointFileName), c.contents...)
 }
 
 // OpenCheckpointFiles opens the files of the last committed checkpoint, from which Restore can start

@@ -71,11 +71,11 @@ func FuzzRecords(f *testing.F) {
 func FuzzCheckpoint(f *testing.F) {
 	r := startSpilledRun(recordSpillingWorkload(f), vfstest.NewMemory())
 	encodedMirror := codec.AppendBytes(nil, r.mirror.AppendCheckpoint(nil))
-	f.Add(bytes.TrimSuffix(r.appendState(nil), encodedMirror))
+	f.Add(bytes.TrimSuffix(bytes.Join(r.encodeState(nil), nil), encodedMirror))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		d := newDecoder(Options{})
 		if d.readState(codec.NewReader(append(bytes.Clone(body), encodedMirror...)), checkpointVersion) == nil {
-			requireNoError(t, newDecoder(Options{}).readState(codec.NewReader(d.appendState(nil)), checkpointVersion))
+			requireNoError(t, newDecoder(Options{}).readState(codec.NewReader(bytes.Join(d.encodeState(nil), nil)), checkpointVersion))
 			d.discardOpenTransactions()
 		}
 	})

@@ -212,7 +212,7 @@ func BenchmarkScale(b *testing.B) {
 				measure("insert-s", func() { scenario.insertRows(l) })
 				measure("first-checkpoint-s", func() { requireNoError(b, l.commitCheckpoint()) })
 				measure("next-checkpoint-s", func() { requireNoError(b, l.commitCheckpoint()) })
-				b.ReportMetric(float64(len(l.appendState(nil))), "checkpoint-B")
+				b.ReportMetric(float64(l.encodeState(nil).GetSize()), "checkpoint-B")
 				measure("commit-s", func() { scenario.commitAll(l) })
 				requireNoError(b, l.Close())
 			}

@@ -13,7 +13,8 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-func (d *Decoder) appendState(dst []byte) []byte {
+// encodeState returns the state after the prefix dst.
+func (d *Decoder) encodeState(dst []byte) codec.Parts {
 	cursor := d.cursor
 	dst = codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, d.cluster.SystemID), d.cluster.MajorVersion), d.cluster.SegmentSize)
 	dst = codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, cursor.Timeline), cursor.LSN), cursor.PreviousLSN)
@@ -31,14 +32,9 @@ func (d *Decoder) appendState(dst []byte) []byte {
 		}
 	}
 	dst = codec.AppendList(codec.AppendList(dst, tables.list, schema.AppendTable), d.transactions.list, appendTransaction)
-	return d.entries.omitter.appendState(d.appendMirror(d.transactions.appendSubtransactions(dst)))
-}
-
-// appendMirror is codec.AppendBytes of the mirror's checkpoint, without a second copy of it.
-func (d *Decoder) appendMirror(dst []byte) []byte {
-	start := len(dst)
-	dst = d.mirror.AppendCheckpoint(dst)
-	return slices.Insert(dst, start, codec.AppendInteger(nil, len(dst)-start)...)
+	mirror := d.mirror.EncodeCheckpoint()
+	dst = codec.AppendInteger(d.transactions.appendSubtransactions(dst), mirror.GetSize())
+	return slices.Concat(codec.Parts{dst}, mirror, codec.Parts{d.entries.omitter.appendState(nil)})
 }
 
 func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {

@@ -7,6 +7,7 @@
 package vfs
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"io/fs"
@@ -80,11 +81,15 @@ func WriteFile(filesystem FS, path string, write func(io.Writer) error) error {
 	return errors.Join(err, file.Close())
 }
 
-// ReplaceFile atomically and durably sets the contents of a file to data.
-func ReplaceFile(filesystem FS, path string, data []byte) error {
+// ReplaceFile atomically and durably sets the contents of a file to the concatenation of parts.
+func ReplaceFile(filesystem FS, path string, parts ...[]byte) error {
+	const bufferSize = 64 << 10
 	err := WriteFile(filesystem, path+TemporarySuffix, func(writer io.Writer) error {
-		_, err := writer.Write(data)
-		return err
+		buffered := bufio.NewWriterSize(writer, bufferSize)
+		for _, part := range parts {
+			_, _ = buffered.Write(part) // Flush returns the error
+		}
+		return buffered.Flush()
 	})
 	if err != nil {
 		return err

@@ -19,22 +19,31 @@ const (
 // AppendCheckpoint appends the mirror's whole state, including that of open and prepared
 // transactions. Equal mirrors give equal bytes.
 func (m *Mirror) AppendCheckpoint(dst []byte) []byte {
-	start := len(dst)
-	dst = schema.AppendChange(codec.AppendInteger(dst, checkpointVersion), &schema.Change{Database: m.database})
+	for _, part := range m.EncodeCheckpoint() {
+		dst = append(dst, part...)
+	}
+	return dst
+}
+
+// EncodeCheckpoint returns the bytes of AppendCheckpoint. It shares the encoded rows and pages with the mirror, which never modifies them.
+func (m *Mirror) EncodeCheckpoint() codec.Parts {
+	dst := schema.AppendChange(codec.AppendInteger(nil, checkpointVersion), &schema.Change{Database: m.database})
 	dst = codec.AppendInteger(codec.AppendInteger(dst, m.databaseOID), m.overlayStartLSN)
 	for _, fileNode := range m.mappedFiles {
 		dst = codec.AppendInteger(dst, fileNode)
 	}
 	if m.encodedRows == nil {
-		m.encodedRows = appendStore(nil, m.committed.committed)
+		m.encodedRows = encodeStore(m.committed.committed)
 	}
-	dst = codec.AppendList(append(dst, m.encodedRows...), m.GetOpenXIDs(), func(dst []byte, xid pg.XID) []byte {
+	transactions := codec.AppendList(nil, m.GetOpenXIDs(), func(dst []byte, xid pg.XID) []byte {
 		return codec.AppendList(codec.AppendInteger(dst, xid), m.transactions[xid].operations, appendOperation)
 	})
-	dst = codec.AppendList(dst, slices.Sorted(maps.Keys(m.pages.files)), func(dst []byte, fileNode pg.OID) []byte {
-		return appendPages(codec.AppendInteger(dst, fileNode), m.pages.files[fileNode].pages)
-	})
-	return codec.AppendChecksum(dst, start)
+	parts := slices.Concat(codec.Parts{dst}, m.encodedRows, codec.Parts{codec.AppendInteger(transactions, len(m.pages.files))})
+	parts = slices.Grow(parts, len(m.pages.files)+2*m.pages.countPages()+1)
+	for _, fileNode := range slices.Sorted(maps.Keys(m.pages.files)) {
+		parts = appendPages(parts, fileNode, m.pages.files[fileNode].pages)
+	}
+	return parts.AppendChecksum()
 }
 
 // ReadCheckpoint returns the mirror that AppendCheckpoint encoded. It does not retain src.
@@ -111,17 +120,20 @@ func readItem(reader *codec.Reader) item {
 	return item{codec.ReadInteger[uint64](reader), readCopy(reader)}
 }
 
-// appendStore appends runs of groups, each of which is compressed.
-func appendStore(dst []byte, rows store) []byte {
+// encodeStore returns a list of runs of groups, each of which is compressed.
+func encodeStore(rows store) codec.Parts {
 	const runLength = 256
 	var encoded []byte
 	runs := slices.Collect(slices.Chunk(slices.SortedFunc(maps.Keys(rows), compareGroupKeys), runLength))
-	return codec.AppendList(dst, runs, func(dst []byte, groups []groupKey) []byte {
+	parts := codec.Parts{codec.AppendInteger(nil, len(runs))}
+	for _, groups := range runs {
 		encoded = codec.AppendList(encoded[:0], groups, func(dst []byte, group groupKey) []byte {
 			return codec.AppendList(appendGroupKey(dst, group), rows.getItems(group), appendItem)
 		})
-		return codec.AppendBytes(dst, packBytes(encoded))
-	})
+		packed := packBytes(encoded)
+		parts = append(parts, codec.AppendInteger(nil, len(packed)), packed)
+	}
+	return parts
 }
 
 func readStore(reader *codec.Reader, version int) store {
@@ -164,11 +176,14 @@ func readOperation(reader *codec.Reader, version int) operation {
 	return operation{xid: xid, key: rowKey{group, written.member}, row: written.row}
 }
 
-func appendPages(dst []byte, pages map[uint32]*page) []byte {
-	return codec.AppendList(dst, slices.Sorted(maps.Keys(pages)), func(dst []byte, number uint32) []byte {
-		dst = codec.AppendInteger(codec.AppendInteger(dst, number), pages[number].lsn)
-		return codec.AppendBytes(dst, pages[number].packTuples())
-	})
+func appendPages(parts codec.Parts, fileNode pg.OID, pages map[uint32]*page) codec.Parts {
+	parts = append(parts, codec.AppendInteger(codec.AppendInteger(nil, fileNode), len(pages)))
+	for _, number := range slices.Sorted(maps.Keys(pages)) {
+		packed := pages[number].packTuples()
+		header := codec.AppendInteger(codec.AppendInteger(nil, number), pages[number].lsn)
+		parts = append(parts, codec.AppendInteger(header, len(packed)), packed)
+	}
+	return parts
 }
 
 func readPages(reader *codec.Reader, version int, pages map[uint32]*page) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/schema"
@@ -29,8 +30,8 @@ type Mirror struct {
 	generation   uint64                  // counts the commits that changed a row
 	transactions map[pg.XID]*transaction // by top-level XID; only those with catalog changes
 
-	hasUnannouncedDefinitions bool   // the committed rows have unannouncedKey
-	encodedRows               []byte // the checkpoint encoding of the committed rows, or nil if that is stale
+	hasUnannouncedDefinitions bool        // the committed rows have unannouncedKey
+	encodedRows               codec.Parts // the checkpoint encoding of the committed rows, or nil if that is stale
 }
 
 func newMirror(database schema.Database, databaseOID pg.OID) *Mirror {
