@@ -277,7 +277,7 @@ func (s *session) startParts(info *protocol.StreamInfo, recovered *recoveredStat
 	}
 	err = s.sequencer.Start(order.Session{
 		Stream: messages, Batcher: batcher, Writer: direct, SystemID: info.SystemID, ResolvedLSNs: info.ResolvedLSNs, MaxPreparedCount: limits.maxPreparedCount,
-		IsRolledBack: s.isRolledBack,
+		IsRolledBack: s.isRolledBack, ReleasedLSN: info.ReleasedLSN,
 	})
 	if err != nil {
 		return err

@@ -94,6 +94,8 @@ type StreamInfo struct {
 	IsTwoPhase bool        `json:"two_phase"`
 	// ResolvedLSNs lists those of StreamRequest.ContendedLSNs whose verdicts are in the change log.
 	ResolvedLSNs []pg.LSN `json:"resolved_lsns,omitzero"`
+	// ReleasedLSN is the position below which the slot has given up its Prepare entries at a limit.
+	ReleasedLSN pg.LSN `json:"released_lsn,omitzero"`
 	// Anchor is set if that of the request has no record, as in release 0.1.0, and the log has one to replace it.
 	Anchor pg.Anchor `json:"anchor,omitzero"`
 }

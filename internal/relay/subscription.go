@@ -81,7 +81,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 	if request.Generation == 0 {
 		err = opened.createSlot(ctx)
 	} else {
-		err = opened.resumeSlot(ctx, options)
+		err = opened.resumeSlot(ctx, &options)
 	}
 	if err == nil {
 		options.Generation = protocol.Generation(opened.generation)
@@ -93,6 +93,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 			Generation: protocol.Generation(opened.generation), SystemID: opened.log.GetEnd().SystemID,
 			Encoding: opened.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase, Anchor: opened.findMissingAnchor(ctx),
 			ResolvedLSNs: slices.DeleteFunc(request.ContendedLSNs, func(lsn pg.LSN) bool { return !opened.log.HasVerdict(lsn) }),
+			ReleasedLSN:  getReleasedLSN(s.slots.GetSlot(subscription.Name)),
 		})
 	}
 	if err == nil {
@@ -164,18 +165,21 @@ func (s *subscriptionStream) checkSubscriber(ctx context.Context, options stream
 	return s.checkPosition(ctx, options)
 }
 
-func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Options) error {
+func (s *subscriptionStream) resumeSlot(ctx context.Context, options *stream.Options) error {
 	name := s.subscription.Name
 	position := s.request.Position
-	err := s.checkSubscriber(ctx, options)
+	err := s.checkSubscriber(ctx, *options)
 	if protocol.HasCode(err, protocol.CodeRewind) {
 		return cmp.Or(s.recordRewind(ctx), err)
+	}
+	if err == nil && findReleasedPrepare(s.slots.GetSlot(name), options) != 0 {
+		options.CopyableLSNs, err = options.ListCopyablePrepares(ctx)
 	}
 	if err != nil {
 		return err
 	}
 
-	if lsn := findReleasedPrepare(s.slots.GetSlot(name), &options); lsn != 0 {
+	if lsn := findReleasedPrepare(s.slots.GetSlot(name), options); lsn != 0 {
 		reason := fmt.Sprintf("the subscriber needs the transaction that was prepared at %s again, but its change log exceeded max_slot_lag or max_log_size", lsn)
 		return s.slots.MarkLost(ctx, name, s.generation, reason, lsn)
 	}
@@ -206,15 +210,18 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Opti
 	return err
 }
 
-// findReleasedPrepare returns a Prepare entry that the slot has given up, if the stream may need more than its verdict, or 0.
-// A copy is no replacement: it lacks the rows of a table that leaves the slice before the snapshot.
+// getReleasedLSN returns protocol.StreamInfo.ReleasedLSN.
+func getReleasedLSN(current slot.Slot) pg.LSN { return min(current.ReleasedLSN, current.RestartLSN) }
+
+// findReleasedPrepare returns a Prepare entry that the slot has given up, if the stream may need more than its verdict
+// and no copy can replace it, or 0.
 func findReleasedPrepare(current slot.Slot, options *stream.Options) pg.LSN {
 	lsns := options.PreparesToResend
 	if len(options.PendingCopies) > 0 {
 		lsns = options.PreparedLSNs
 	}
 	for _, lsn := range lsns {
-		if lsn < min(current.ReleasedLSN, current.RestartLSN) {
+		if lsn < getReleasedLSN(current) && !slices.Contains(options.CopyableLSNs, lsn) {
 			return lsn
 		}
 	}

@@ -66,6 +66,8 @@ type Session struct {
 	SystemID pg.SystemID
 	// ResolvedLSNs has those of Request.ContendedLSNs whose verdicts the relay has.
 	ResolvedLSNs []pg.LSN
+	// ReleasedLSN is the position below which no Prepare entry is sent again. An unproven transaction there stays prepared until its verdict.
+	ReleasedLSN pg.LSN
 	// IsRolledBack reports whether the verdict of a Prepare entry is known to be a rollback.
 	IsRolledBack func(EntryID) bool
 	// MaxPreparedCount is the part of max_prepared_transactions that other transactions leave free.
@@ -108,7 +110,8 @@ func (s *Sequencer) Start(session Session) error {
 	if err := s.refuseManualCommits(); err != nil {
 		return err
 	}
-	if lsns := s.listUnproven(); len(lsns) > 0 && !s.options.IsPromoted {
+	isReleased := func(lsn pg.LSN) bool { return lsn < session.ReleasedLSN }
+	if lsns := slices.DeleteFunc(s.listUnproven(), isReleased); len(lsns) > 0 && !s.options.IsPromoted {
 		s.memory.blockingLSNs = lsns
 		return ErrRestart
 	}

@@ -33,7 +33,7 @@ const (
 	isRecordedHistorySQL = "pg_last_wal_replay_lsn() IS NOT NULL AND " + sqlconn.TimelineExpression + " - timeline BETWEEN 0 AND " + isPromotedSQL + "::int4"
 
 	// crashedXIDsSQL selects the row of pgfanout.unproven_xids for the crashes since the last RecordCrash. $2 is the
-	// result of hasNoIntermediateStart, and $3 reports one of readNewBackupLabel. Such a server may have been a primary since
+	// result of hasNoIntermediateStart, and $3 the first of readNewBackupLabel. Such a server may have been a primary since
 	// that backup, unless it has streamed the WAL up to the recorded LSN.
 	crashedXIDsSQL = `SELECT coalesce((SELECT next_xid FROM pgfanout.checkpoints WHERE subscription_id = $1 AND ` + isRecordedHistorySQL + `
 				AND (NOT $3 OR pg_last_wal_receive_lsn() > wal_lsn)), 0),
@@ -58,12 +58,13 @@ func (s *Store) ReadCrashState(ctx context.Context) (state order.CrashState, err
 // prepared since the crash.
 func (s *Store) RecordCrash(ctx context.Context) error {
 	isIntact, err := s.hasNoIntermediateStart(ctx)
+	var mayBeBackup bool
 	var label []byte
 	if err == nil {
-		label, err = s.readNewBackupLabel(ctx)
+		mayBeBackup, label, err = s.readNewBackupLabel(ctx)
 	}
 	if err == nil {
-		_, err = s.Conn.Exec(ctx, "INSERT INTO pgfanout.unproven_xids SELECT $1, * FROM ("+crashedXIDsSQL+") crashed ON CONFLICT DO NOTHING", s.ID, isIntact, label != nil)
+		_, err = s.Conn.Exec(ctx, "INSERT INTO pgfanout.unproven_xids SELECT $1, * FROM ("+crashedXIDsSQL+") crashed ON CONFLICT DO NOTHING", s.ID, isIntact, mayBeBackup)
 	}
 	if err == nil && label != nil {
 		err = s.recordBackupLabel(ctx, label)
@@ -116,7 +117,7 @@ func (s *Store) ListUnproven(ctx context.Context) (lsns []pg.LSN, err error) {
 	if err != nil {
 		return nil, err
 	}
-	label, err := s.readNewBackupLabel(ctx)
+	mayBeBackup, _, err := s.readNewBackupLabel(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +125,7 @@ func (s *Store) ListUnproven(ctx context.Context) (lsns []pg.LSN, err error) {
 	err = s.Conn.QueryRow(ctx, `WITH ranges AS MATERIALIZED (
 			SELECT first_xid, end_xid, intact_xids FROM pgfanout.unproven_xids WHERE subscription_id = $1 UNION ALL `+crashedXIDsSQL+`)
 		SELECT ARRAY(SELECT DISTINCT xid FROM pg_prepared_xacts, CAST(transaction::text AS int8) xid, CAST(`+sqlconn.NextXIDSQL+` AS int8) next_xid, ranges
-			WHERE end_xid <= next_xid AND `+sqlconn.FullXIDSQL+` BETWEEN first_xid AND end_xid - 1 AND xid <> ALL (intact_xids))`, s.ID, isIntact, label != nil).Scan(&xids)
+			WHERE end_xid <= next_xid AND `+sqlconn.FullXIDSQL+` BETWEEN first_xid AND end_xid - 1 AND xid <> ALL (intact_xids))`, s.ID, isIntact, mayBeBackup).Scan(&xids)
 	if err != nil || len(xids) == 0 {
 		return nil, err
 	}

@@ -74,6 +74,7 @@ type Options struct {
 	PendingCopies    []entry.PendingCopy
 	Staged           []protocol.StagedTables
 	SkippedLSNs      []pg.LSN
+	CopyableLSNs     []pg.LSN // the result of ListCopyablePrepares, if the slot has given up a Prepare entry that is needed
 }
 
 // IsHeld reports whether the next entry must be the Copy entry.

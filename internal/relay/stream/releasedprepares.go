@@ -1,0 +1,42 @@
+package stream
+
+import (
+	"context"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+// ListCopyablePrepares returns those of PreparesToResend that a copy can replace; see holdForDeletedPrepare. A copy lacks
+// the rows of a table that has left the slice, and of a transaction in doubt. So the log must have the verdict, and no
+// schema change after the position. Each request of the copy repeats this check, and the last one covers its snapshot.
+func (o *Options) ListCopyablePrepares(ctx context.Context) (lsns []pg.LSN, err error) {
+	if len(o.PreparesToResend) == 0 ||
+		slices.ContainsFunc(o.PendingCopies, func(pending entry.PendingCopy) bool { return pending.Table != schema.TableName{} }) ||
+		slices.ContainsFunc(o.TablePositions, func(position protocol.TablePosition) bool { return position.DepartureLSN > o.PreparesToResend[0] }) {
+		return nil, nil
+	}
+	endLSN := o.Log.GetEnd().LSN
+	for _, staged := range o.Staged {
+		endLSN = max(endLSN, staged.Snapshot.End.LSN)
+	}
+	hasSchemaChange := false
+	err = readRange(ctx, logSource{Log: o.Log, keepsRowBlocks: true}, o.Position, endLSN, newSelector(func(header *entry.Header) bool {
+		if _, isResent := slices.BinarySearch(o.PreparesToResend, header.PrepareLSN); isResent && header.IsVerdict() {
+			lsns = append(lsns, header.PrepareLSN)
+		}
+		return true
+	}, func(messages []byte) error {
+		return entry.ForEachMessage(messages, func(message entry.Message) error {
+			hasSchemaChange = hasSchemaChange || message.GetKind() == entry.MessageSchema
+			return nil
+		})
+	}))
+	if err != nil || hasSchemaChange {
+		return nil, err
+	}
+	return lsns, nil
+}
