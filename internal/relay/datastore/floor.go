@@ -9,7 +9,8 @@ import (
 
 const (
 	// reserveFile occupies the space in which LimitFloor stores the metadata on a full disk.
-	reserveFile = "reserve"
+	// CheckOwnership does not examine the directory of an earlier release, so the name must not be that of a user's file.
+	reserveFile = "pgfanout.reserve"
 	reserveSize = 64 << 10
 )
 

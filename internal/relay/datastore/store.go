@@ -1,10 +1,10 @@
 // Package datastore owns a relay's data directory, and keeps its parts consistent with each other.
 //
-//	metadata    the publisher's identity, the bootstrap ID, the timeline history, WAL fingerprints and the oldest active LSN
-//	reserve     space for the metadata on a full disk
-//	log/        the change log, which is durable at least up to the checkpoint
-//	decoder/    the latest checkpoint of the decoder, and its spill files
-//	fallback/   copies of earlier checkpoints, from which the relay follows a standby that is behind
+//	metadata          the publisher's identity, the bootstrap ID, the timeline history, WAL fingerprints and the oldest active LSN
+//	pgfanout.reserve  space for the metadata on a full disk
+//	log/              the change log, which is durable at least up to the checkpoint
+//	decoder/          the latest checkpoint of the decoder, and its spill files
+//	fallback/         copies of earlier checkpoints, from which the relay follows a standby that is behind
 //
 // The metadata file has the format of package statefile.
 package datastore
