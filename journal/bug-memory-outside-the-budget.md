@@ -50,3 +50,6 @@ They are now packed as they are read, and the process's peak is 566 MiB, still a
 and pages (100 MiB), and the buffers of a checkpoint (180 MiB). Allocating the checkpoint once left the peak at 569 MiB, and was removed. That build needed 1,153 MiB for half
 as many columns with long names (`VARIANT=long_names`). A bound therefore also needs the mirror on disk, and a checkpoint and a segment's first block that are read and written in parts.
 Sharing equal column lists would let the script pass without bounding anything, and was not built.
+
+**The checkpoint's buffer is gone.** A checkpoint now refers to the mirror's compressed rows and pages, and is written from those, in the same format. That script's peak fell to 464 MiB, and was 475 MiB after a restart.
+This is still no bound: with long names the peak is 857 MiB, so that variant stays open. These runs had a longer timeout for the first copy, because the machine was overloaded.

@@ -12,4 +12,6 @@
 - Reading that WAL from the former primary, if it returns. The relay would have to wait for it instead of reporting the loss.
 - An automatic copy of all tables. P5 leaves that to the operator, because it can delete rows that only a subscriber has.
 
-**Cost.** Nothing has changed.
+**Test.** `failover/new_standby_without_wal_needs_resync` commits a row in that interval. It shows that the standby lacks the segment, that no later commit is applied, and that `resync` delivers both.
+
+**Cost.** None. The reason of the loss now names the base backup as a possible cause.

@@ -33,6 +33,6 @@ On a promoted standby it stays prepared while it is in doubt, and is replaced wh
 
 **Test.** `TestTransactionThatASecondCrashRestoresCommitsWithItsRows`, `TestTransactionThatSurvivesOneCrashCommitsUnreplaced`, `TestFailoverAfterCrashCommitsPreparedRows`, `TestTransactionThatSurvivesAFailoverCommitsUnreplaced`, `TestSimulationReplacesRestoredTransactions`, "a transaction that the subscriber loses in a crash is prepared again" in `testbed/compat/testdata/prepared_outcomes.txt`, and the scripts. They no longer race with the checkpointer: a directory in the place of a state file makes the checkpoint fail after it has written the others.
 
-**Cost.** A manual rollback directly before a crash is undone instead of reported. On PostgreSQL 17 and 18 the applier updates one row five times a second while it applies. At first it also did so after every checkpoint of an idle server, which then skipped none. Intact transactions are briefly unprepared after two starts without an applier. Without the third kind of evidence, they also are after one crash if `recovery_prefetch` is off or if a large part of the replayed WAL was written while no applier ran. After a failover without it, the commits of the transactions since the last checkpoint restart the session, and lose the slot if that has meanwhile released their PREPARE at a limit. `--force` commits an unproven transaction as it is.
+**Cost.** A manual rollback directly before a crash is undone instead of reported. On PostgreSQL 17 and 18 the applier updates one row five times a second while it applies. At first it also did so after every checkpoint of an idle server, which then skipped none. Intact transactions are briefly unprepared after two starts without an applier. Without the third kind of evidence, they also are after one crash if `recovery_prefetch` is off or if a large part of the replayed WAL was written while no applier ran. After a failover without it, the commits of the transactions since the last checkpoint restart the session, and need a copy if the slot has meanwhile released their PREPARE at a limit. `--force` commits an unproven transaction as it is.
 
-**Open.** Without `pg_read_binary_file`, [a backup can void the first kind](bug-low-level-backup-loses-prepared-rows.md), and [a failover has none](bug-failover-replaces-intact-prepared.md) for a recent transaction.
+**Open.** Without `pg_read_binary_file`, [the first kind holds only for a streaming standby](bug-low-level-backup-loses-prepared-rows.md), and [a failover has none](bug-failover-replaces-intact-prepared.md) for a recent transaction.

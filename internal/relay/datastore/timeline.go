@@ -19,7 +19,7 @@ const noFork pg.LSN = math.MaxUint64
 
 // NewRemovedWALError returns an ErrUnusable for the publisher's report of a missing WAL segment.
 func NewRemovedWALError(cause error) error {
-	return fmt.Errorf("%w: the publisher has removed WAL that it needs; check max_slot_wal_keep_size, and ignore_slots under Patroni: %w", ErrUnusable, cause)
+	return fmt.Errorf("%w: the publisher has removed WAL that it needs, or descends from a later base backup; check max_slot_wal_keep_size, and ignore_slots under Patroni: %w", ErrUnusable, cause)
 }
 
 // FindFork returns the position up to which the data is known to be part of the WAL of primary.
