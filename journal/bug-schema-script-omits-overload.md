@@ -1,4 +1,4 @@
-# The schema script omits an overload of a built-in name (open)
+# The schema script omits an overload of a built-in name
 
 **Found by** an independent test of the fixes for commands, by a model.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `listLikelyNamespaces` has the schemas of the function and its table, and `public`, but not the database's `search_path`.
 
-**Not fixed; no fix was tried.** It has no cost so far.
+**Fix.** The schemas in the `search_path` of the database and of the server's configuration files count as likely, for functions and for sequences that are named in a string.
+For the name of a built-in function, so do those of every role. They do not for other names, since one role for each tenant would make all tenants' objects a difference.
+A path that a session sets itself remains unknown, and that of the files is read only if the publisher's role may read `pg_file_settings`.
 
-**Test.** `ranges/schema_script_omits_overload_in_search_path`, which is expected to fail.
+**Cost.** Two queries. The script may create an object that another one in the path hides.
+
+**Test.** `ranges/schema_script_omits_overload_in_search_path`, with the variants `role` and `server`. No test covers the sequences.

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"pgfanout/internal/apply"
-	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/cli/schemadiff"
@@ -56,6 +54,9 @@ func compareSchemaAfterBacklog(ctx context.Context, cfg *config.Config, subscrip
 	if backlogErr != nil {
 		return nil, fmt.Errorf("the schema differs, but the SQL must not precede the subscriber's pending transactions; "+
 			"follow `pgfanout status` if it is stopped, and run the command again after `pgfanout wait %s`: %w", subscription.Name, backlogErr)
+	}
+	if applied != nil && applied.backlog != (relayset.LogRange{}) {
+		result.DeferViolatedConstraints()
 	}
 	return result, nil
 }
@@ -190,13 +191,7 @@ func (b schemaBacklog) requireNoRestriction(ctx context.Context, applied *applie
 		return nil
 	}
 	if err = checkState(applied.state); err == nil {
-		task.Poll(ctx, promotePollInterval, cmp.Or(b.timeout, time.Minute), func() bool {
-			statuses, errs := b.collector.Relays.GetStatuses(ctx)
-			return !slices.Contains(errs, nil) ||
-				slices.ContainsFunc(statuses, func(current *protocol.Status) bool {
-					return current != nil && current.Relay.EndLSN >= applied.backlog.EndLSN
-				})
-		})
+		b.collector.Relays.WaitForLog(ctx, applied.backlog.EndLSN, cmp.Or(b.timeout, time.Minute))
 		err = b.collector.Relays.ReadLog(ctx, applied.backlog, func(reader *logreader.Reader, _ entry.Message) error { return checkState(reader.State) })
 	}
 	if errors.Is(err, errAllTablesFound) {

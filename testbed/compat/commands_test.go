@@ -1,6 +1,7 @@
 package compat_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -34,7 +35,7 @@ type reportedStop struct {
 //
 //	exit CODE ARGUMENT... [=> FRAGMENT]  runs a command, and checks its exit code and output
 //	until CODE ARGUMENT... [=> FRAGMENT] repeats that until the check passes
-//	fix_schema                           runs the SQL of `verify --schema`, which must then find no difference
+//	fix_schema [CODE]                    runs the SQL of `verify --schema`, which must then exit with CODE, by default 0
 //	subscribe NAME OPTIONS               creates a built-in subscription of "p", and waits for its copy
 //	start_relay                          starts only the relay, and waits for its change log
 //	restart_publisher [NAME VALUE]       restarts the server with a setting; stop_publisher stops it
@@ -60,7 +61,7 @@ func (s *scenario) runCommandStep(ctx context.Context, verb, argument string) er
 		if err := s.runStep(ctx, "s> "+result.Stdout); err != nil {
 			return err
 		}
-		return s.checkExit(ctx, "0 verify copy --schema")
+		return s.checkExit(ctx, cmp.Or(argument, "0")+" verify copy --schema")
 	case "subscribe":
 		name, options, _ := strings.Cut(argument, " ")
 		s.runSteps("s> ALTER SYSTEM SET wal_retrieve_retry_interval = '50ms'", "s> SELECT pg_reload_conf()",

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/logreader"
@@ -26,6 +28,16 @@ type Visitor func(*logreader.Reader, entry.Message) error
 type States struct{ Start, End *schema.State }
 
 var errEndOfRange = errors.New("end of the log range")
+
+// WaitForLog returns when a relay's change log reaches lsn, no relay answers, or timeout has passed.
+func (s *Set) WaitForLog(ctx context.Context, lsn pg.LSN, timeout time.Duration) {
+	const pollInterval = 50 * time.Millisecond
+	task.Poll(ctx, pollInterval, timeout, func() bool {
+		statuses, errs := s.GetStatuses(ctx)
+		return !slices.Contains(errs, nil) ||
+			slices.ContainsFunc(statuses, func(current *protocol.Status) bool { return current != nil && current.Relay.EndLSN >= lsn })
+	})
+}
 
 // openRange uses a relay that has the whole range, because another one may never receive its end. The reader
 // has consumed the message with the state at the start.

@@ -50,6 +50,7 @@ type callResolver struct {
 // readNamedFunctions extends the requirements of the publisher's compared tables and domains by what their functions call, at any depth.
 func (c *comparison) readNamedFunctions(ctx context.Context, publisher *pgx.Conn) error {
 	r := callResolver{comparison: c, reader: &catalogReader{conn: publisher}, routines: map[string][]*routine{}, calls: map[string][][]string{}, requirements: map[pg.OID][]*requirement{}}
+	c.defaultNamespaces = readDefaultNamespaces(ctx, r.reader)
 	for _, found := range queryRows[routine](ctx, r.reader, routinesSQL) {
 		r.routines[found.Name] = append(r.routines[found.Name], found)
 	}
@@ -95,9 +96,13 @@ func (r *callResolver) listCallees(caller *requirement, userNamespace string) (c
 	}
 	for _, call := range calls {
 		namespace, name := call[1], parseIdentifier(call[2])
-		likelyNamespaces := caller.listLikelyNamespaces(userNamespace)
+		mayBeBuiltIn := namespace == "" && len(r.routines[name]) > 0 && r.routines[name][0].HasBuiltInName
+		sessionNamespaces := r.defaultNamespaces.ofDatabase
+		if mayBeBuiltIn { // any other name falls back to all schemas
+			sessionNamespaces = slices.Concat(sessionNamespaces, r.defaultNamespaces.ofRoles)
+		}
+		likelyNamespaces := caller.listLikelyNamespaces(userNamespace, sessionNamespaces)
 		candidates := selectByNamespace(r.routines[name], namespace, likelyNamespaces)
-		mayBeBuiltIn := namespace == "" && len(candidates) > 0 && candidates[0].HasBuiltInName
 		likely := slices.DeleteFunc(slices.Clone(candidates), func(callee *routine) bool {
 			return mayBeBuiltIn && (callee.IsInExtension || !containsNamespace(likelyNamespaces, callee.Namespace)) || r.findUncreatableType(callee.ArgumentTypes) != ""
 		})
@@ -115,10 +120,10 @@ func (r *routine) getNamespace() string { return r.Namespace }
 var searchPathPattern = regexp.MustCompile(`\n SET search_path TO '(.*)'\n`)
 
 // listLikelyNamespaces returns the schemas in which an unqualified name of a function's body is expected.
-func (r *requirement) listLikelyNamespaces(userNamespace string) (namespaces []string) {
+func (r *requirement) listLikelyNamespaces(userNamespace string, sessionNamespaces []string) (namespaces []string) {
 	match := searchPathPattern.FindStringSubmatch(r.SQL)
 	if match == nil {
-		return []string{r.Namespace, userNamespace, "public"}
+		return append([]string{r.Namespace, userNamespace}, sessionNamespaces...)
 	}
 	for literal := range strings.SplitSeq(match[1], "', '") {
 		namespaces = append(namespaces, pg.QuoteIdentifier(strings.ReplaceAll(literal, "''", "'")))

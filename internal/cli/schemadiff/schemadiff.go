@@ -36,6 +36,8 @@ type Difference struct {
 	AffectsWrites bool `json:"affects_writes"`
 	// IsAfterPromotion is true if the applier could not write the table after SQL.
 	IsAfterPromotion bool `json:"after_promotion"`
+
+	validatesRows bool // SQL only adds a constraint, which the publisher may have validated after its creation
 }
 
 // The statements before and after the differences of a script. The publisher prints definitions for these settings.
@@ -64,6 +66,17 @@ type Result struct {
 	SequenceValues map[pg.OID]*int64 // by the subscriber's OID
 }
 
+// DeferViolatedConstraints makes the script omit, with a warning, a constraint that the subscriber's rows violate. That is for a
+// subscriber whose backlog may correct them before a VALIDATE CONSTRAINT, which the change log does not show.
+func (r *Result) DeferViolatedConstraints() {
+	const blockFormat = "BEGIN %s EXCEPTION WHEN integrity_constraint_violation THEN RAISE WARNING '%%; run verify --schema again after the pending transactions', SQLERRM; END"
+	for index := range r.Differences {
+		if difference := &r.Differences[index]; difference.validatesRows {
+			difference.SQL = "DO " + pg.QuoteLiteral(fmt.Sprintf(blockFormat, difference.SQL)) + ";"
+		}
+	}
+}
+
 // comparison is the state of Compare.
 type comparison struct {
 	publisher, subscriber *catalog
@@ -78,7 +91,8 @@ type comparison struct {
 	isAltered          map[string]bool // has the statements that convert columns, which several partitions may need
 	isFunctionCreated  map[string]bool // by requirement name
 	domainRequirements []*requirement  // of the compared domains
-	needsTypes         bool            // a statement names a type that the subscriber may lack
+	defaultNamespaces  defaultNamespaces
+	needsTypes         bool // a statement names a type that the subscriber may lack
 }
 
 // Compare compares a subscriber, whose connection uses the publisher's encoding, with the subscription's slice.
@@ -267,6 +281,12 @@ func (c *comparison) compareTables() {
 
 func (c *comparison) addDifference(affectsWrites bool, description string, statements ...string) {
 	c.differences = append(c.differences, Difference{Description: description, SQL: strings.Join(statements, ";\n") + ";", AffectsWrites: affectsWrites})
+}
+
+// addValidation adds a difference whose statement fails if a row violates its constraint.
+func (c *comparison) addValidation(description, statement string) {
+	c.addDifference(true, description, statement)
+	c.differences[len(c.differences)-1].validatesRows = true
 }
 
 // deferLastDifference sets IsAfterPromotion of the difference that was added last.

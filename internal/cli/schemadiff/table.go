@@ -141,7 +141,7 @@ func (c *comparison) compareColumn(expectedTable, actualTable *table, expected *
 	pair := columnPair{expectedTable, actualTable, expected, actual}
 	c.compareType(pair, subject)
 	if expected.IsNotNull && !actual.IsNotNull {
-		c.addDifference(true, subject+" lacks NOT NULL", alterSQL+" ALTER "+actual.Name+" SET NOT NULL")
+		c.addValidation(subject+" lacks NOT NULL", alterSQL+" ALTER "+actual.Name+" SET NOT NULL")
 	}
 	if expected.Generation == "" && actual.Generation == "" {
 		c.compareDefault(pair, subject)
@@ -272,11 +272,13 @@ func (c *comparison) compareConstraint(expectedTable, actualTable *table, expect
 		}
 	}
 	statement := "ALTER TABLE " + actualTable.Name + action + " " + expected.Definition
-	if skipsValidation {
-		statement += " NOT VALID"
-	}
+	description := fmt.Sprintf("table %s lacks the constraint %s", actualTable.Name, expected.Name)
 	c.addRequirements(expectedTable, expected.Name)
-	c.addDifference(true, fmt.Sprintf("table %s lacks the constraint %s", actualTable.Name, expected.Name), statement)
+	if skipsValidation {
+		c.addDifference(true, description, statement+" NOT VALID")
+	} else {
+		c.addValidation(description, statement)
+	}
 }
 
 // dropReplacedForeignKey drops the former definition of a key that the leaves are about to get, if a partitioned table
