@@ -37,9 +37,9 @@ func (a *adopter) adoptBackup(ctx context.Context) error {
 
 var errPublishedAndRenamed = errors.New("was published and renamed")
 
-// readSliceAtLSN returns the publisher's schema and the targets at the LSN of the options.
-func (a *adopter) readSliceAtLSN(ctx context.Context) (*schema.State, []publication.Table, error) {
-	states, err := a.Relays.ReadSubscription(ctx, a.Subscription, relayset.LogRange{StartLSN: a.LSN, EndLSN: a.LSN}, nil)
+// readSliceAtLSN returns the publisher's schema and the targets at lsn.
+func (a *adopter) readSliceAtLSN(ctx context.Context, lsn pg.LSN) (*schema.State, []publication.Table, error) {
+	states, err := a.Relays.ReadSubscription(ctx, a.Subscription, relayset.LogRange{StartLSN: lsn, EndLSN: lsn}, nil)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -50,7 +50,7 @@ func (a *adopter) readSliceAtLSN(ctx context.Context) (*schema.State, []publicat
 // resolveBackupTargets replaces the present targets by those at the LSN of the options, from which the applier follows the
 // publisher's later DDL. It retains the tables that were published since, if the backup has them.
 func (a *adopter) resolveBackupTargets(ctx context.Context) error {
-	state, targets, err := a.readSliceAtLSN(ctx)
+	state, targets, err := a.readSliceAtLSN(ctx, a.LSN)
 	if err == nil {
 		err = a.checkTargets(ctx, targets)
 	}

@@ -75,7 +75,7 @@ func (a *adopter) removeLaterTargets(ctx context.Context) {
 	if a.LSN == 0 {
 		return
 	}
-	if _, targets, err := a.readSliceAtLSN(ctx); err == nil {
+	if _, targets, err := a.readSliceAtLSN(ctx, a.LSN); err == nil {
 		a.targets = slices.DeleteFunc(a.targets, func(present publication.Table) bool {
 			return !slices.ContainsFunc(targets, func(earlier publication.Table) bool {
 				return earlier.Table.OID == present.Table.OID || earlier.Table.Name == present.Table.Name
@@ -243,6 +243,9 @@ func (a *adopter) stopSource(ctx context.Context, source *builtin.Subscription) 
 	}
 	adoption, err := a.waitForSlot(ctx, position.GetLSN())
 	if err != nil {
+		return nil, err
+	}
+	if err := a.refuseEarlyDDL(ctx, adoption.Position.LSN); err != nil {
 		return nil, err
 	}
 	if !a.isPositionProven(ctx, position) {

@@ -1,0 +1,77 @@
+package adopt
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/apply"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/logreader"
+	"pgfanout/internal/format/schema"
+)
+
+// refuseEarlyDDL refuses a subscriber that was given the publisher's DDL before the rows that precede it, at which the applier would stop.
+// It accepts a change log that it cannot read, as without the operator's credential.
+func (a *adopter) refuseEarlyDDL(ctx context.Context, position pg.LSN) error {
+	altered := a.listAlteredTables(ctx, position)
+	reasons, err := apply.CheckTables(ctx, a.Store.Conn, altered)
+	if err != nil {
+		return err
+	}
+	reasonsAtPosition := map[pg.OID]string{}
+	for index, reason := range reasons {
+		if reason != nil {
+			reasonsAtPosition[altered[index].OID] = reason.Error()
+		}
+	}
+	if len(reasonsAtPosition) == 0 {
+		return nil
+	}
+	written := slices.DeleteFunc(a.listWrittenTables(ctx, position), func(table *schema.Table) bool { return reasonsAtPosition[table.OID] == "" })
+	reasons, err = apply.CheckTables(ctx, a.Store.Conn, written)
+	for index, reason := range reasons {
+		// The applier follows the DDL that causes any other reason.
+		if reason != nil && reason.Error() == reasonsAtPosition[written[index].OID] {
+			return fmt.Errorf("table %s has pending changes from before it was altered, renamed or dropped on the subscriber; disable built-in subscription %q, "+
+				"undo that DDL on the subscriber, and run this command again; or else drop the built-in subscription and run `pgfanout resync %s`",
+				written[index].Name, a.BuiltInName, a.Subscription.Name)
+		}
+	}
+	return err
+}
+
+// listAlteredTables returns the descriptors at position that differ from those of the checked targets.
+func (a *adopter) listAlteredTables(ctx context.Context, position pg.LSN) []*schema.Table {
+	_, targets, _ := a.readSliceAtLSN(ctx, position)
+	isChecked := map[schema.TableID]bool{}
+	for _, target := range a.targets {
+		isChecked[target.Table.ID] = true
+	}
+	return slices.DeleteFunc(published.ListDescriptors(targets), func(table *schema.Table) bool { return isChecked[table.ID] })
+}
+
+// listWrittenTables returns the descriptor of each table's first row change after position.
+func (a *adopter) listWrittenTables(ctx context.Context, position pg.LSN) []*schema.Table {
+	endLSN, err := published.ReadCurrentLSN(ctx, a.publisher.Conn)
+	if err != nil {
+		return nil
+	}
+	a.Relays.WaitForLog(ctx, endLSN, a.Timeout)
+	tables := map[pg.OID]*schema.Table{}
+	_, _ = a.Relays.ReadSubscription(ctx, a.Subscription, relayset.LogRange{StartLSN: position, EndLSN: endLSN}, func(reader *logreader.Reader, message entry.Message) error {
+		if kind := message.GetKind(); kind != entry.MessageInsert && kind != entry.MessageUpdate && kind != entry.MessageDelete {
+			return nil
+		}
+		_, table, err := reader.ParseRow(message)
+		if err == nil && tables[table.OID] == nil {
+			tables[table.OID] = table
+		}
+		return err
+	})
+	return slices.Collect(maps.Values(tables))
+}
