@@ -68,6 +68,10 @@ func (a *applier) runSession(ctx context.Context) error {
 	}
 	a.needsNextRelay = a.needsNextRelay || s.hasRelayFailed.Load()
 	err = s.recordStop(context.Cause(group.ctx))
+	// resync ends the session's connections before it replaces the slot, so the refused state may no longer exist.
+	if classifyError(err) == protocol.StateLost && control.runWithTimeout(conn.Ping) != nil {
+		err = errRestart
+	}
 	// A small pool has no connections for a copy beside the stream.
 	if settings := &s.attempt.settings; failure.HasCode(err, failure.CodeConnectionPool) && settings.NeedsCopy() && !settings.IsHeld() && s.sequencer != nil {
 		a.copy.phase = copyPausing

@@ -51,6 +51,11 @@ func dropSubscription(ctx context.Context, output console, cfg *config.Config, n
 	if lookupErr != nil && current == nil {
 		return fmt.Errorf("no reachable relay has a slot of that name, and %w", lookupErr)
 	}
+	if !isForced {
+		if err := requirePublisherStandby(ctx, relays, name); err != nil {
+			return fmt.Errorf("subscription %s is unchanged: %w", name, err)
+		}
+	}
 	const unchangedFormat = "the subscriber is unchanged (%v): check its pg_prepared_xacts for transactions that hold locks\n"
 	if lookupErr != nil || subscription.DSN == "" {
 		if !isForced {
@@ -80,6 +85,22 @@ func dropSubscription(ctx context.Context, output console, cfg *config.Config, n
 		return fmt.Errorf("subscription %s is unchanged, because %w\nlet its applier catch up, or pass --force to commit out of order", name, err)
 	}
 	return endSubscription(ctx, output, released)
+}
+
+// requirePublisherStandby fails if the slot's removal would await an absent synchronous standby. It accepts an unreachable
+// publisher, whose subscriber must still be able to end its prepared transactions.
+func requirePublisherStandby(ctx context.Context, relays *relayset.Set, name string) error {
+	var refusal error
+	if relays.CallAny(func(client *protocol.Client) error {
+		err := client.CheckStandby(ctx, name)
+		if protocol.HasCode(err, protocol.CodeBlocked) {
+			refusal = err
+		}
+		return err
+	}) == nil {
+		return nil
+	}
+	return refusal
 }
 
 // checkNoPrepared decides by the applier's last report. A relay forgets that at a restart, and the subscriber may then

@@ -78,6 +78,11 @@ func (c *Client) DropSlot(ctx context.Context, name string) error {
 	return c.call(ctx, slotRequestTimeout, http.MethodPost, PathDropSlot, SlotRequest{Subscription: name}, &struct{}{})
 }
 
+// CheckStandby fails with CodeBlocked if a change of the named slot would await an absent synchronous standby of the publisher.
+func (c *Client) CheckStandby(ctx context.Context, name string) error {
+	return c.call(ctx, slotRequestTimeout, http.MethodPost, PathStandby, SlotRequest{Subscription: name}, &struct{}{})
+}
+
 // OpenBody sends a GET request without a timeout and returns the response body, which the caller
 // closes.
 func (c *Client) OpenBody(ctx context.Context, path string) (io.ReadCloser, error) {

@@ -29,6 +29,7 @@ const (
 	PathStatus    = "/" + Version + "/status"
 	PathResetSlot = "/" + Version + "/slot/reset" // SlotRequest
 	PathDropSlot  = "/" + Version + "/slot/drop"  // SlotRequest
+	PathStandby   = "/" + Version + "/standby"    // SlotRequest
 )
 
 const (

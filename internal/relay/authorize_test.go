@@ -109,6 +109,7 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 			"origins":   getError(client.GetOrigins(ctx, "other")),
 			"sequences": getError(client.GetSequences(ctx, "other")),
 			"drop":      client.DropSlot(ctx, "other"),
+			"standby":   client.CheckStandby(ctx, "other"),
 			"log":       getError(client.OpenLog(ctx, 0)),
 		} {
 			requireCode(t, name+" "+request, protocol.CodeForbidden, err)

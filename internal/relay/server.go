@@ -58,6 +58,7 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathReport:       s.handleReport,
 		"POST " + protocol.PathResetSlot:    s.newSlotHandler(s.administrator.resetSlot),
 		"POST " + protocol.PathDropSlot:     s.newSlotHandler(s.administrator.dropSlot),
+		"POST " + protocol.PathStandby:      s.newSlotHandler(s.administrator.checkStandby),
 		"POST " + protocol.PathAdoptSlot:    newOperationHandler(s, operation.adoptSlot),
 		"POST " + protocol.PathPosition:     newOperationHandler(s, operation.checkAdmission),
 		"POST " + protocol.PathTargets:      newOperationHandler(s, operation.listTargets),

@@ -80,10 +80,7 @@ func (a slotAdministrator) resetSlot(ctx context.Context, name string, sender ca
 	if err := a.waitForCurrentPrimary(ctx); err != nil {
 		return err
 	}
-	err = a.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
-		return sqlconn.RequireSynchronousStandby(ctx, conn, "publisher")
-	})
-	if err != nil {
+	if err := a.checkStandby(ctx, name, sender); err != nil {
 		return err
 	}
 	// A peer that has followed a successor learns of the operator's choice from this relay.
@@ -112,6 +109,17 @@ func (a slotAdministrator) abandonSuccessor(former *hosts.FormerPrimaryError, se
 			"start the successor, or run resync with the operator's credential", former.Host)
 	}
 	return a.acceptFormerPrimary(former)
+}
+
+// checkStandby implements protocol.Client.CheckStandby.
+func (a slotAdministrator) checkStandby(ctx context.Context, _ string, _ caller) error {
+	err := a.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+		return sqlconn.RequireSynchronousStandby(ctx, conn, "publisher")
+	})
+	if errors.Is(err, sqlconn.ErrStandbyAbsent) {
+		return protocol.NewError(protocol.CodeBlocked, "%v", err)
+	}
+	return err
 }
 
 func (a slotAdministrator) dropSlot(ctx context.Context, name string, _ caller) error {

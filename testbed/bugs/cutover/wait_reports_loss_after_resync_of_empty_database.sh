@@ -10,7 +10,8 @@
 start_servers
 query_publisher "CREATE TABLE parcel (id int PRIMARY KEY); INSERT INTO parcel VALUES (1); CREATE PUBLICATION p FOR TABLE parcel"
 start_replication
-for attempt in 1 2 3; do
+checked_count=0
+for attempt in $(seq 12); do
   # Until the relay has stored the first confirmation, it admits an empty database to another copy.
   wait_until 20 has_result "$PUBLISHER_PORT" "SELECT state FROM pgfanout.slots" active || fail_setup "the slot is not active"
   stop_applier
@@ -19,8 +20,14 @@ for attempt in 1 2 3; do
   wait_until 10 has_state lost || fail_setup "the empty database is not refused"
   sleep 2
   "$PGFANOUT" resync s || fail_setup resync
-  kill -0 "$APPLIER_PID" 2>/dev/null || fail_setup "the refused applier has exited before the end of resync"
   if is_control; then wait_until 20 has_state streaming; fi
-  wait_for_subscriber 20 || { record_fault "attempt $attempt: $(cat wait.log)"; break; }
+  if wait_for_subscriber 20; then
+    [ $((++checked_count)) -lt 3 ] || exit_with_result
+  elif kill -0 "$APPLIER_PID" 2>/dev/null; then
+    record_fault "attempt $attempt: $(cat wait.log)"; exit_with_result
+  else # a refused applier exits after 3 s, which a busy machine can need for resync
+    start_applier
+    wait_for_subscriber 60 || fail_setup "restart the applier"
+  fi
 done
-exit_with_result
+fail_setup "the refused applier has outlasted only $checked_count runs of resync"
