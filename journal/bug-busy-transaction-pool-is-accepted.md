@@ -1,6 +1,6 @@
 # A busy pooler in transaction mode was accepted
 
-**Found by** an independent test of clients, by a model (`clients/busy_transaction_pool_is_accepted`).
+**Found by** an independent test of clients, by a model (`clients/busy_transaction_pool_is_accepted`, and for the publisher `clients/check_changes_settings_of_publisher_pool`).
 
 **Symptom.** The subscriber's `dsn` named the application's PgBouncer in transaction mode. The applier's `session_replication_role = replica` stayed
 on shared backends, and the application committed rows that violate its foreign key, also after the applier had exited.

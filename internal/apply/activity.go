@@ -12,11 +12,20 @@ type activity struct {
 	lockCancellation lockCancellation
 	writerPIDs       sync.Map
 	backendPIDs      sync.Map     // of all connections, writers included
+	stagingWriters   sync.Map     // a *stagingActivity for each *target.Writer of a copy
 	awaitCount       atomic.Int64 // of the batches and statements that await the server
 	responseCount    atomic.Int64 // of the server's responses to those, and of the parts of a long write
 	planSize         atomic.Int64 // see target.Writer
 	isPruningBlocked atomic.Bool  // see target.Writer
 	hotRows          target.HotRowDetector
+}
+
+// stagingActivity has the counts of activity for one writer of a copy. The other writers do not wait for it, so theirs would hide its silence.
+type stagingActivity struct {
+	pid           int64
+	awaitCount    atomic.Int64
+	responseCount atomic.Int64
+	silence       silenceCounter // for the monitor alone
 }
 
 func (a *activity) listWriterPIDs() []int64 { return listPIDs(&a.writerPIDs) }

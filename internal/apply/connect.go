@@ -76,24 +76,30 @@ func (c *connector) joinSession(settings string) (*pgx.Conn, error) {
 }
 
 func (c *connector) openWriter() (*target.Writer, error) {
+	writer, _, err := c.connectWriter()
+	return writer, err
+}
+
+func (c *connector) connectWriter() (writer *target.Writer, pid uint32, err error) {
 	conn, err := c.joinSession(writerSettings)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
-		return nil, failure.New(failure.CodeSubscriberPrivilege, "%v", err).
+		return nil, 0, failure.New(failure.CodeSubscriberPrivilege, "%v", err).
 			WithRepairSQL("GRANT SET ON PARAMETER session_replication_role TO " + pg.QuoteIdentifier(c.store.Conn.Config().User))
 	} else if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	c.activity.writerPIDs.Store(sqlconn.GetBackendPID(conn.PgConn()), true)
+	pid = sqlconn.GetBackendPID(conn.PgConn())
+	c.activity.writerPIDs.Store(pid, true)
 	pipelineConn, err := pipeline.NewShared(c.ctx, conn, c.activity.lockCancellation.translateError, target.TranslateError, c.localWrites.ObserveError)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	pipelineConn.IsPooled = sqlconn.IsPooled(conn.PgConn())
 	pipelineConn.OnProgress = func() { c.activity.responseCount.Add(1) }
 	return &target.Writer{
 		Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked, PlanSize: &c.activity.planSize, LocalWrites: c.localWrites,
 		HotRows: &c.activity.hotRows, Changes: c.changes,
-	}, nil
+	}, pid, nil
 }
 
 // limitConnections returns how many of limit connections the session may open. It leaves half of the

@@ -55,6 +55,7 @@ func openFollower(c *connector, relay *relayClient, cycles *cycle.Detector, fill
 
 func (f *follower) followPublisher(isCopying func() bool) error {
 	defer sqlconn.Close(f.conn)
+	var previousDuration time.Duration
 	for interval := minFollowInterval; task.Sleep(f.ctx, interval) == nil; {
 		start := time.Now()
 		if err := f.checkCycle(); err != nil {
@@ -63,7 +64,10 @@ func (f *follower) followPublisher(isCopying func() bool) error {
 		if err := errors.Join(f.adjustFillfactors(isCopying()), f.advanceSequences()); f.ctx.Err() == nil {
 			f.failures.Record(err)
 		}
-		interval = min(max(minFollowInterval, followPauseFactor*time.Since(start)), maxFollowInterval)
+		// A single long round has awaited the relay or a server; many tables make every round long.
+		duration := time.Since(start)
+		interval = min(max(minFollowInterval, followPauseFactor*min(duration, previousDuration)), maxFollowInterval)
+		previousDuration = duration
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package apply
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,9 +19,6 @@ const (
 	maxCheckpointRecordInterval = 5 * time.Second
 	// partitionTimeout is how long the subscriber's machine may be unreachable before the session ends.
 	partitionTimeout = 4 * time.Second
-	// stallTimeout is how long the subscriber may give no answer while none of the applier's backends works.
-	stallTimeout            = 10 * time.Second
-	maxSilenceDoublingCount = 6
 	// maxXminAge is the age of the subscriber's oldest snapshot, in transactions, above which pruning
 	// counts as blocked. A row can have that many versions.
 	maxXminAge = 2000
@@ -63,6 +59,8 @@ type restartHistory struct {
 	// silenceCount is the number of sessions that a silent connection has ended at silenceLSN.
 	silenceLSN   pg.LSN
 	silenceCount int
+	// stagingSilenceCount is the same for the writers of the pending copy.
+	stagingSilenceCount int
 }
 
 type monitor struct {
@@ -77,8 +75,7 @@ type monitor struct {
 	nextTableCheck       time.Time
 	nextCheckpointRecord time.Time
 	recordedLSN          pg.LSN // the applied position at the last recordCheckpoint
-	lastResponseCount    int64
-	idleCheckCount       int
+	silence              silenceCounter
 }
 
 func (m *monitor) runQueries(run func(context.Context) error) error {
@@ -163,34 +160,5 @@ func (a *activity) checkXminAge(ctx context.Context, conn *pgx.Conn) error {
 	err := conn.QueryRow(ctx, `SELECT max(pg_catalog.age(backend_xmin)) FROM pg_catalog.pg_stat_activity
 		WHERE datname = pg_catalog.current_database()`).Scan(&age)
 	a.isPruningBlocked.Store(age > maxXminAge)
-	return err
-}
-
-// checkStall detects a connection that has gone silent, while allowing a statement any duration. A backend
-// that awaits another writer's advisory lock does not work, but one whose trigger awaits another process's does. One
-// that sleeps runs a trigger, unless it polls for another writer. Buffers hide the progress of a slow link, so each
-// further attempt at the same position has twice the time.
-func (m *monitor) checkStall(ctx context.Context) error {
-	if count := m.activity.responseCount.Load(); count != m.lastResponseCount || m.activity.awaitCount.Load() == 0 {
-		m.lastResponseCount = count
-		m.idleCheckCount = 0
-		return nil
-	}
-	var isWorking bool
-	err := sqlconn.QueryAsLogin(ctx, m.conn, `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
-		AND wait_event_type IS DISTINCT FROM 'Client' AND query NOT LIKE '%pgfanout.await\_%' AND CASE WHEN wait_event = 'advisory'
-		THEN NOT pg_catalog.pg_blocking_pids(pid)::int8[] <@ ($1 || 0::int8) ELSE true END)`,
-		m.activity.listWriterPIDs(), &isWorking)
-	m.idleCheckCount++
-	if isWorking {
-		m.idleCheckCount = 0
-	}
-	if lsn := m.progress.getAppliedLSN(); lsn != m.restarts.silenceLSN {
-		m.restarts.silenceLSN, m.restarts.silenceCount = lsn, 0
-	}
-	if timeout := stallTimeout << min(m.restarts.silenceCount, maxSilenceDoublingCount); err == nil && m.idleCheckCount > int(timeout/confirmInterval) {
-		m.restarts.silenceCount++
-		return fmt.Errorf("a connection to the subscriber has been silent for %s", timeout)
-	}
 	return err
 }

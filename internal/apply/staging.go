@@ -66,11 +66,31 @@ type stagingLoader struct {
 	maxConnectionCount int
 }
 
-func (s *stagingLoader) OpenWriter() (*target.Writer, error) { return s.openWriter() }
+func (s *stagingLoader) OpenWriter() (*target.Writer, error) {
+	writer, pid, err := s.connectWriter()
+	if err != nil {
+		return nil, err
+	}
+	own := &stagingActivity{pid: int64(pid)}
+	s.activity.stagingWriters.Store(writer, own)
+	reportProgress := writer.Conn.OnProgress
+	writer.Conn.OnProgress = func() {
+		reportProgress()
+		own.responseCount.Add(1)
+	}
+	return writer, nil
+}
 
-func (s *stagingLoader) StartWait() func() {
+func (s *stagingLoader) StartWait(writer *target.Writer) func() {
+	stored, _ := s.activity.stagingWriters.Load(writer)
+	own := stored.(*stagingActivity)
+	own.awaitCount.Add(1)
 	s.activity.awaitCount.Add(1)
-	return func() { s.activity.awaitCount.Add(-1) }
+	return func() {
+		s.activity.awaitCount.Add(-1)
+		own.awaitCount.Add(-1)
+		own.responseCount.Add(1)
+	}
 }
 
 // stageTables stores its result in attempt, and returns errRestart.

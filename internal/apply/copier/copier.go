@@ -50,8 +50,8 @@ const (
 // Subscriber opens connections that end with the applier's session.
 type Subscriber interface {
 	OpenWriter() (*target.Writer, error)
-	// StartWait records that a writer awaits the server, until the result is called.
-	StartWait() (finishWait func())
+	// StartWait records that a result of OpenWriter awaits the server, until finishWait is called.
+	StartWait(writer *target.Writer) (finishWait func())
 }
 
 // Options describes a copy.

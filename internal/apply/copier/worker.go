@@ -65,7 +65,7 @@ func (w *worker) sendRows(table *target.Table, rows []entry.Message) error {
 		}
 		w.operations = append(w.operations, target.Operation{Kind: target.Insert, New: row.New})
 	}
-	defer w.subscriber.StartWait()()
+	defer w.subscriber.StartWait(w.Writer)()
 	if w.openCopy != table {
 		w.finishCopy()
 	}
@@ -89,7 +89,7 @@ func (w *worker) runStatements(statements ...string) error {
 	for _, sql := range statements {
 		w.queueStatement(sql)
 	}
-	defer w.subscriber.StartWait()()
+	defer w.subscriber.StartWait(w.Writer)()
 	w.Conn.SendSync()
 	if w.isPartSent {
 		w.isPartSent = false

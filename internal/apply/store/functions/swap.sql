@@ -7,6 +7,7 @@ CREATE OR REPLACE FUNCTION pgfanout.is_swappable(table_oid oid) RETURNS boolean 
         -- The snapshots of a standby cannot be awaited, and a publication would not send the staged rows.
         AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid IN (SELECT pid FROM pg_stat_replication) AND datid IS NULL)
         AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical') AND current_setting('archive_mode') = 'off'
+        AND current_setting('wal_keep_size') = '0'
         AND NOT pgfanout.is_staging_published()
         AND NOT EXISTS (SELECT FROM pg_publication_namespace WHERE pnnspid = t.relnamespace)
         AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = t.oid)

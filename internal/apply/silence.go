@@ -1,0 +1,79 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"pgfanout/internal/base/sqlconn"
+)
+
+const (
+	// stallTimeout is how long the subscriber may give no answer while none of the applier's backends works.
+	stallTimeout            = 10 * time.Second
+	maxSilenceDoublingCount = 6
+)
+
+// workingPIDsSQL selects those of the writers $1 that work. A backend that awaits another writer's advisory lock does not,
+// but one whose trigger awaits another process's does. One that sleeps runs a trigger, unless it polls for another writer.
+const workingPIDsSQL = `SELECT ARRAY(SELECT pid FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
+	AND wait_event_type IS DISTINCT FROM 'Client' AND query NOT LIKE '%pgfanout.await\_%' AND CASE WHEN wait_event = 'advisory'
+	THEN NOT pg_catalog.pg_blocking_pids(pid)::int8[] <@ ($1 || 0::int8) ELSE true END)`
+
+// silenceCounter counts the successive checks at which some writers have awaited backends that neither answer nor work.
+type silenceCounter struct {
+	lastResponseCount int64
+	idleCheckCount    int
+}
+
+// observeCounts reports whether the writers wait, and have had no response since the previous call.
+func (c *silenceCounter) observeCounts(responseCount, awaitCount int64) bool {
+	if responseCount != c.lastResponseCount || awaitCount == 0 {
+		*c = silenceCounter{lastResponseCount: responseCount}
+		return false
+	}
+	return true
+}
+
+// recordCheck fails at the timeout. Buffers hide the progress of a slow link, so each further attempt has twice the time.
+func (c *silenceCounter) recordCheck(isWorking bool, restartCount *int) error {
+	if c.idleCheckCount++; isWorking {
+		c.idleCheckCount = 0
+	}
+	if timeout := stallTimeout << min(*restartCount, maxSilenceDoublingCount); c.idleCheckCount > int(timeout/confirmInterval) {
+		*restartCount++
+		return fmt.Errorf("a connection to the subscriber has been silent for %s", timeout)
+	}
+	return nil
+}
+
+// checkStall detects a connection that has gone silent, while allowing a statement any duration.
+func (m *monitor) checkStall(ctx context.Context) error {
+	if !m.progress.isCopying() {
+		m.restarts.stagingSilenceCount = 0
+	}
+	var waiting []*stagingActivity
+	for _, stored := range m.activity.stagingWriters.Range {
+		if writer := stored.(*stagingActivity); writer.silence.observeCounts(writer.responseCount.Load(), writer.awaitCount.Load()) {
+			waiting = append(waiting, writer)
+		}
+	}
+	isSessionWaiting := m.silence.observeCounts(m.activity.responseCount.Load(), m.activity.awaitCount.Load())
+	if !isSessionWaiting && len(waiting) == 0 {
+		return nil
+	}
+	var workingPIDs []int64
+	if err := sqlconn.QueryAsLogin(ctx, m.conn, workingPIDsSQL, m.activity.listWriterPIDs(), &workingPIDs); err != nil {
+		return err
+	}
+	for _, writer := range waiting {
+		if err := writer.silence.recordCheck(slices.Contains(workingPIDs, writer.pid), &m.restarts.stagingSilenceCount); err != nil {
+			return err
+		}
+	}
+	if lsn := m.progress.getAppliedLSN(); lsn != m.restarts.silenceLSN {
+		m.restarts.silenceLSN, m.restarts.silenceCount = lsn, 0
+	}
+	return m.silence.recordCheck(!isSessionWaiting || len(workingPIDs) > 0, &m.restarts.silenceCount)
+}
