@@ -8,6 +8,6 @@
 
 **Fix.** It uses the shorter of the last two rounds. An outage that spans two rounds can still cause the long sleep.
 
-**Test.** That script, which failed before the fix.
+**Test.** That script, which failed in two of three runs before the fix. The finder's pause was longer, and often ended the session instead.
 
 **Cost.** One more early round in each session.
