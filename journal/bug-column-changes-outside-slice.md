@@ -8,7 +8,7 @@ not fit, and after `DROP NOT NULL` on PostgreSQL 18. Leaves that returned in pla
 **Cause.** A returning table has no earlier version in the stream, so the applier only added the names that it lacked. A former member has no column records of its own.
 
 **Fix.** The applier derives the missed change from `pgfanout.departures`, and runs it before it detaches any returning partition, so that parents change too. The relay tells
-which numbers are dropped instead of unlisted, and sends the `NOT NULL` columns of PostgreSQL 18 in a form that creates nothing. A partition's column counts as replicated if its root's is.
+which numbers are dropped instead of unlisted, and sends the `NOT NULL` columns of PostgreSQL 18 in a form that creates nothing. A root that gives way to its partitions gets a record too. A partition's column counts as replicated if its root's is.
 
 A conversion runs only if it preserves the stored values. It, and a drop under `"all"`, are omitted if a view or a privilege prevents them; requiring them would stop tables
 whose rows fit. Nothing is dropped from a tree that the subscriber has written, or altered in a parent that the table has left.

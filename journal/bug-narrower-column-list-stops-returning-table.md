@@ -17,5 +17,19 @@ the publisher's values, because the copy refuses later rows. Those stay with the
 
 **Cost.** A new table of the store with a row for each departure, and an optional field of the protocol.
 
-**Open.** An independent test of schema changes, by a model, shows the first limit (`definitions/narrower_column_list_moves_unlisted_values`); 0.3.0 has it too. The log lacks the changes
-outside the slice, so an updated row cannot be told from a reused key. A stop is the bug above, and NULL in every changed row would discard values after each plain UPDATE.
+## The omitted values passed to other rows (partly open)
+
+**Found by** an independent test of schema changes, by a model (`definitions/narrower_column_list_moves_unlisted_values`); 0.3.0 has it too.
+
+**Cause.** The log lacks the changes outside the slice, so an updated row cannot be told from a reused key.
+
+**Rejected.** A stop at any changed row is the bug above, and NULL in every changed row would discard values after each plain UPDATE. Comparing with the publisher's
+values would disclose a column outside the slice.
+
+**Fix.** The copy stops on evidence: the published columns outside the key identify one stored and one new row, their keys differ, and one of those keys would pass a value on.
+
+**Open.** Rows that also changed those columns, or share them with others, leave no evidence (`VARIANT=updated`).
+
+**Test.** That script, and a scenario in `returning_columns.txt`, which runs the remedy.
+
+**Cost.** One more sort of both versions of such a table. Two rows that exchange all their other published values need `resync --table` too.

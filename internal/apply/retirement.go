@@ -35,6 +35,9 @@ func (e tableClaimer) retireDepartedTable(table *ddl.Table, change *schema.Table
 	if err := e.retireTable(table, change.GetTableOID()); err != nil || !change.StillExists {
 		return err
 	}
+	if err := e.trackUnappliedChange(table, change.GetTableOID()); err != nil {
+		return err
+	}
 	return e.store.AddDeparture(e.sessionContext, table.OID, store.Departure{Version: change.Before})
 }
 

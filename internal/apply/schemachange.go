@@ -38,6 +38,8 @@ type schemaState struct {
 	tablesByName    map[schema.TableName]*changedTable
 	hasRetiredTable bool
 	hasRenamedType  bool
+	// unappliedChanges is indexed by the publisher's OID.
+	unappliedChanges map[pg.OID]*unappliedChange
 	// failedCreationSQL is the ddl.Statement.CreationSQL of the statement that has failed.
 	failedCreationSQL string
 	sharedCreation    *sharedCreation

@@ -50,6 +50,9 @@ func (e *ddlRunner) runRequired(generate func(*ddl.Generator)) error {
 	if len(generator.CopyReasons) > 0 {
 		return e.reportCopyReason(generator.CopyReasons[0])
 	}
+	if err = e.deferToCopy(generator.PendingCopyReasons...); err != nil {
+		return err
+	}
 	if err = e.requireUnsharedTypes(generator); err != nil {
 		return err
 	}

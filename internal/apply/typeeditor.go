@@ -52,15 +52,21 @@ func (e typeEditor) renameTypes() error {
 		})
 	}
 	for _, change := range e.changes {
-		if change.Rows != schema.RowsKept || !change.HasRenamedLabel() {
+		if change.Parent != nil || !change.HasRenamedLabel() {
 			continue
 		}
 		generator, err := e.selectChanges(change).generateStatements(func(g *ddl.Generator) { g.RenameTypes(change) })
 		if err != nil {
 			return err
 		}
-		if len(generator.Statements)+len(generator.CopyReasons) > 0 {
-			return e.requestCopy(change, "an enum label was renamed")
+		if len(generator.Statements)+len(generator.CopyReasons)+len(generator.PendingCopyReasons) == 0 {
+			continue
+		}
+		copyReason := ddl.CopyReason{Change: change, Text: "an enum label was renamed"}
+		if change.Rows == schema.RowsKept {
+			return e.reportCopyReason(copyReason)
+		} else if err = e.deferToCopy(copyReason); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -76,6 +76,9 @@ func (e tableClaimer) retireFormerRoot(parent *parentTable, table *ddl.Table) (i
 	if err = e.retireDepartedMembers(parent.change.Parent, table); err != nil {
 		return false, err
 	}
+	if version := parent.change.GetFormerTarget(); version != nil {
+		return true, e.retireDepartedTable(table, &schema.TableChange{Before: version, StillExists: true})
+	}
 	return true, e.recordOwnership(table, store.ObjectRetired, oid)
 }
 

@@ -296,6 +296,9 @@ func (d *changeDescriber) describeParentChanges(effect transition) []schema.Tabl
 			change.DroppedColumns = listDroppedColumns(change.Before, later.relation.Table)
 		} else if !later.isPublished {
 			change.Parent.DepartedMembers = slices.DeleteFunc(d.listDepartedMembers(effect, oid), func(member schema.Partition) bool { return isAboveParent[member.OID] })
+			if former := effect.replaced.byOID[oid]; former != nil {
+				change.SetFormerTarget(former.Describe())
+			}
 		}
 		earlierChildren := effect.replaced.listChildren(effect.previousState, oid)
 		for position, partition := range change.Partitions {

@@ -225,7 +225,8 @@ func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Tabl
 		saved := table.departure.SavedColumns
 		return strings.Trim(generator.WithoutColumns(saved).GetSuccessionCheckSQL(rows)+";"+generator.GetSavedRowDeletionSQL(rows, saved), ";")
 	case history.IsRetired:
-		return generator.WithoutColumns(table.listNewlyUnlistedColumns()).GetSuccessionCheckSQL(rows)
+		unlisted := table.listNewlyUnlistedColumns()
+		return strings.Trim(generator.WithoutColumns(unlisted).GetSuccessionCheckSQL(rows)+";"+generator.GetMovedKeyCheckSQL(rows, parseDefinition(table.plan), unlisted), ";")
 	case r.tracksKeys && history.HasLocalColumns && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
 		return generator.GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
 	}

@@ -93,6 +93,8 @@ type Generator struct {
 	Checks      []Statement
 	Statements  []Statement
 	CopyReasons []CopyReason
+	// PendingCopyReasons is CopyReasons for the tables that already await a copy.
+	PendingCopyReasons []CopyReason
 	// RetiredColumns lists the columns that Statements retire.
 	RetiredColumns []store.ColumnID
 	// FormerGeneratedColumns lists the published columns whose expressions Statements drop.
@@ -125,8 +127,12 @@ func (g *Generator) addStatement(format string, arguments ...any) *Statement {
 }
 
 func (g *Generator) addCopyReason(copyReason CopyReason) {
-	if copyReason.Change.Rows == schema.RowsKept {
+	switch copyReason.Change.Rows {
+	case schema.RowsKept:
 		g.CopyReasons = append(g.CopyReasons, copyReason)
+	case schema.RowsCopied:
+		g.PendingCopyReasons = append(g.PendingCopyReasons, copyReason)
+	default:
 	}
 }
 

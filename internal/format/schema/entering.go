@@ -47,3 +47,16 @@ func (c *TableChange) CompareWithEarlier(earlier *SliceTable) *TableChange {
 	}
 	return result
 }
+
+// SetFormerTarget stores in the change of a new unpublished parent the last version in which that table received rows itself.
+func (c *TableChange) SetFormerTarget(version *SliceTable) {
+	c.Members = []TableChange{{Before: version, After: version, Rows: RowsInPartitions}}
+}
+
+// GetFormerTarget returns the version of SetFormerTarget, or nil.
+func (c *TableChange) GetFormerTarget() *SliceTable {
+	if len(c.Members) != 1 || c.Members[0].Rows != RowsInPartitions {
+		return nil
+	}
+	return c.Members[0].Before
+}

@@ -4,7 +4,7 @@
 #   deletes a row, and the root returns. VARIANT=unrelated lists an unrelated table meanwhile. CONTROL=1 drops no column.
 # Expected: the copy completes, because the subscriber has written nothing.
 # Actual: it stops, and reports the values of the dropped column as subscriber-only ones.
-# Cause: getPairingCheckSQL (apply/copier/install.go) exempts for a retired table only the newly unlisted columns, and not the dropped ones.
+# Cause: the returning table kept the dropped column, and getPairingCheckSQL (apply/copier/install.go) checks its values.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE TABLE event (id int PRIMARY KEY, note text) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF event FOR VALUES FROM (0) TO (10)" \
