@@ -47,7 +47,7 @@ func (e partitionEditor) detachRemovedMembers(parent *parentTable, table *ddl.Ta
 // detachRemovedMember omits a retired partition that has received no rows through an ancestor, or that must keep its rows.
 func (e partitionEditor) detachRemovedMember(parent *parentTable, table *ddl.Table, oid pg.OID) error {
 	member, err := tableDetacher(e).readTableByOID(oid)
-	if member == nil {
+	if member == nil || e.mayGetRowsThroughRoot(parent, member) {
 		return err
 	}
 	if isMember, err := tableClaimer(e).isMember(member); !isMember {

@@ -287,10 +287,13 @@ func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.
 	slices.SortFunc(names, func(a, b schema.TableName) int { return cmp.Compare(descendants[a].OID, descendants[b].OID) })
 	children, err := e.readTables(names...)
 	for index := 0; err == nil && index < len(names); index++ {
+		partition, isListed := listed[names[index]]
+		if !isListed && e.mayGetRowsThroughRoot(parent, children[names[index]]) {
+			continue
+		}
 		if err = tableClaimer(e).recordRetiredMembers(children[names[index]]); err != nil {
 			return err
 		}
-		partition, isListed := listed[names[index]]
 		if child := children[names[index]]; isListed && !partition.HasNewBound { // it returns to the slice or to its parent, most often with the same bound
 			if partition.IsReattached || !parent.change.Parent.IsPublished {
 				e.schema.detachedNames = append(e.schema.detachedNames, child.Name)

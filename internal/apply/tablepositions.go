@@ -1,12 +1,15 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
 
+	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -39,14 +42,14 @@ func (w *entryWriter) recordDepartures(changes []*schema.TableChange) error {
 		return state.Position.LSN, state.GetRestartLSN(w.sequencer.ListAdopted()) < state.Position.LSN
 	})
 	for _, change := range changes {
-		if change.After != nil || !change.StillExists {
+		if !change.EndsRowDelivery() {
 			continue
 		}
 		w.isDeparted[change.GetTableOID()] = true
 		var storedLSN pg.LSN
 		isOmitted := false
 		for _, pending := range w.sequencer.GetSettings().CopyTables {
-			if pending.Table == change.Before.Table.Name {
+			if pending.Table == cmp.Or(change.Before, change.After).Table.Name {
 				storedLSN, isOmitted = pending.LSN, pending.Mode != entry.CopyModeWiden || pending.LSN == 0 || pending.IsRequested
 			}
 		}
@@ -61,6 +64,14 @@ func (w *entryWriter) recordDepartures(changes []*schema.TableChange) error {
 		}
 	}
 	return nil
+}
+
+// mayGetRowsThroughRoot reports whether a partition of parent has left the slice with a root through which a prepared transaction can still write it.
+func (e partitionEditor) mayGetRowsThroughRoot(parent *parentTable, partition *ddl.Table) bool {
+	described := parent.change.Parent
+	hasDeparted := func(oid pg.OID) bool { return e.mayGetPreparedRows[oid] }
+	return !described.IsPublished && partition.Ownership.State == store.ObjectRetired && !e.schema.messageTables[partition.Name] &&
+		(hasDeparted(parent.change.GetTableOID()) || slices.ContainsFunc(described.AncestorOIDs, hasDeparted))
 }
 
 // forgetDeparture records that the subscriber no longer has the rows of a retired table.

@@ -54,6 +54,10 @@ type TablePosition struct {
 	StoredLSN pg.LSN `json:"stored_lsn,omitzero"`
 	// RetiredName is the present name of the subscriber's table, if DepartureLSN is set.
 	RetiredName TableName `json:"retired_name,omitzero"`
+	// IsParent reports that tables of the slice are below that table. It then takes only the rows of RetiredLeaves, the publisher's
+	// OIDs of its retired partitions.
+	IsParent      bool     `json:"is_parent,omitzero"`
+	RetiredLeaves []pg.OID `json:"retired_leaves,omitzero"`
 }
 
 // StreamRequest opens the stream of one subscription. The relay takes the publications and

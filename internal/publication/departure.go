@@ -11,6 +11,9 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
+var errMissingLeaf = failure.New(failure.CodeCopyRequired, "it has left the publication, and a prepared transaction has rows of a partition "+
+	"that is not attached to it on the subscriber; a resync continues without them")
+
 // Departure describes a target that has left the slice. The transactions that were prepared before keep their rows of it.
 type Departure struct {
 	// State is the last one with the target, and is in force at LSN.
@@ -23,6 +26,9 @@ type Departure struct {
 	StoredState *schema.State
 	// HasLaterRows reports that the output for a held stream can have rows of the target after its departure.
 	HasLaterRows bool
+	// IsParent and RetiredLeaves are as in protocol.TablePosition.
+	IsParent      bool
+	RetiredLeaves []pg.OID
 
 	canceled canceledCopy
 }
@@ -38,11 +44,19 @@ func (f *Filter) recordHeldDepartures(departures []schema.TableChange) {
 	}
 	header := f.getHeader()
 	f.stableLSN, f.resentLSN = header.EndLSN, 0
+	addDeparture := func(table *schema.Table) {
+		if canceled := f.canceledByOID[table.OID]; !canceled.isAbsent {
+			f.heldDepartures[table.OID] = Departure{State: f.details.previousState, LSN: header.LSN, Name: table.Name, StoredLSN: canceled.storedLSN, canceled: canceled}
+		}
+	}
 	for _, departure := range departures {
-		if canceled := f.canceledByOID[departure.GetTableOID()]; departure.StillExists && !canceled.isAbsent {
-			f.heldDepartures[departure.GetTableOID()] = Departure{
-				State: f.details.previousState, LSN: header.LSN, Name: departure.Before.Table.Name, StoredLSN: canceled.storedLSN, canceled: canceled,
-			}
+		if departure.EndsRowDelivery() {
+			addDeparture(departure.Before.Table)
+		}
+	}
+	for oid, root := range f.details.replaced.byOID {
+		if parent := f.slice.parents[oid]; parent != nil && !parent.isPublished {
+			addDeparture(root.Table)
 		}
 	}
 }
@@ -89,6 +103,12 @@ func (f *Filter) restoreDepartedTarget(r *route) (_ *route, err error) {
 		}
 		switch index := slices.IndexFunc(target.Sources, func(source Source) bool { return source.Table.OID == r.input.OID }); {
 		case index < 0, f.takePrepareLSN != nil && f.isInCopySlice(r.input.OID):
+		case departure.IsParent && !slices.Contains(departure.RetiredLeaves, r.input.OID):
+			if _, isPublished := f.slice.findMember(r.input.OID); !isPublished && !f.isRequested[departure.Name] {
+				r = target.newRoute(target.Sources[index], r.input, false)
+				r.rejectChanges(r.wrapError(errMissingLeaf))
+				return r, nil
+			}
 		case f.takePrepareLSN == nil || !f.isAwaitingCopy(target):
 			return f.restorePreparedActions(target.newRoute(target.Sources[index], r.input, false), *target.state)
 		default:

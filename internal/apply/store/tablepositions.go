@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// retiredTablesSQL selects the table that the subscription $1 has retired last for each of the publisher's.
-	retiredTablesSQL = `SELECT DISTINCT ON (latest.publisher_oid) latest.publisher_oid, r.table_oid
+	// retiredTablesSQL selects the table that the subscription $1 has retired last for each of the publisher's. A former
+	// root is not retired while tables of the slice are below it.
+	retiredTablesSQL = `SELECT DISTINCT ON (latest.publisher_oid) latest.publisher_oid, r.table_oid, latest.state <> 'retired' AS is_parent
 		FROM pgfanout.replicated_tables r, pgfanout.get_ownership($1, r.table_oid) latest
-		WHERE r.subscription_id = $1 AND latest.state = 'retired' ORDER BY latest.publisher_oid, latest.id DESC`
+		WHERE r.subscription_id = $1 AND (latest.state = 'retired' OR (SELECT relkind = 'p' FROM pg_class WHERE oid = r.table_oid))
+		ORDER BY latest.publisher_oid, latest.id DESC`
 
 	recordDepartureSQL = `INSERT INTO pgfanout.table_positions VALUES ($1::int8, $2::int8::oid, 0, $3::int8, $4::int8)
 		ON CONFLICT (subscription_id, publisher_oid) DO UPDATE SET departure_lsn = $3, stored_lsn = $4`
@@ -29,11 +31,14 @@ func (s *Store) ListTablePositions(ctx context.Context, minLSN pg.LSN) ([]protoc
 	rows, _ := s.Conn.Query(ctx, `WITH positions AS (SELECT * FROM pgfanout.table_positions WHERE subscription_id = $1 AND greatest(copy_lsn, departure_lsn) > $2),
 		retired AS MATERIALIZED (SELECT * FROM (`+retiredTablesSQL+`) tables WHERE EXISTS (SELECT FROM positions WHERE departure_lsn > $2))
 		SELECT publisher_oid, copy_lsn, stored_lsn, CASE WHEN relname IS NULL THEN 0 WHEN pgfanout.find_other_writer($1, table_oid) IS NULL THEN departure_lsn ELSE 0 END,
-			(SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text
+			(SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text, is_parent IS TRUE,
+			CASE WHEN is_parent THEN ARRAY(SELECT leaf.publisher_oid FROM pgfanout.list_descendants(table_oid), pgfanout.get_ownership($1, member) leaf
+				WHERE leaf.state = 'retired' AND leaf.publisher_oid IS NOT NULL) END
 		FROM positions LEFT JOIN retired USING (publisher_oid) LEFT JOIN pg_class ON oid = table_oid`, s.ID, int64(minLSN)) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (position protocol.TablePosition, err error) {
 		var copyLSN, storedLSN, departureLSN int64
-		err = row.Scan(&position.OID, &copyLSN, &storedLSN, &departureLSN, &position.RetiredName.Namespace, &position.RetiredName.Name)
+		err = row.Scan(&position.OID, &copyLSN, &storedLSN, &departureLSN, &position.RetiredName.Namespace, &position.RetiredName.Name,
+			&position.IsParent, &position.RetiredLeaves)
 		position.CopyLSN, position.StoredLSN, position.DepartureLSN = pg.LSN(copyLSN), pg.LSN(storedLSN), pg.LSN(departureLSN)
 		return position, err
 	})

@@ -43,6 +43,14 @@ type Parent struct {
 	AncestorOIDs []pg.OID
 }
 
+// EndsRowDelivery reports whether rows that may have arrived under the table's name leave the slice, although the table still exists.
+func (c *TableChange) EndsRowDelivery() bool {
+	if c.Parent != nil && !c.Parent.IsPublished {
+		return len(c.Parent.DepartedMembers) > 0
+	}
+	return c.After == nil && c.StillExists
+}
+
 // Inheritance links a table to a parent that is also a table of the slice.
 type Inheritance struct {
 	ParentOID pg.OID

@@ -57,7 +57,10 @@ func (h *deliveryHistory) ReadDeparture(prepareLSN pg.LSN, target pg.OID) (publi
 		return publication.Departure{}, nil
 	}
 	state, err := h.readState(position.DepartureLSN)
-	departure := publication.Departure{State: state, LSN: position.DepartureLSN, Name: position.RetiredName.ToSchema(), StoredLSN: position.StoredLSN}
+	departure := publication.Departure{
+		State: state, LSN: position.DepartureLSN, Name: position.RetiredName.ToSchema(), StoredLSN: position.StoredLSN,
+		IsParent: position.IsParent, RetiredLeaves: position.RetiredLeaves,
+	}
 	if err == nil && position.StoredLSN != 0 {
 		departure.StoredState, err = h.readRetainedState(position.StoredLSN)
 	}
