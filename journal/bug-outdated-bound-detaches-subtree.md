@@ -10,6 +10,8 @@ If the table left the slice in the same transaction, it was detached at once.
 
 **Fix.** The table stays attached with its former bound. If a sibling or a row needs the new one, the subscription stops and names the table. The repair SQL detaches
 it, and the message tells the operator to attach it with the publisher's bound.
+A table that becomes the default partition as it leaves the slice is attached as that, because `DEFAULT` has no values. The first version stopped there,
+which a scenario of `slice_boundaries.txt` showed.
 
 **Rejected.** Sending the bound would make it automatic, but a list bound can name values that only unpublished leaves have.
 

@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -49,10 +50,15 @@ func (e tableDetacher) tryDetach(child *ddl.Table) (isDetached bool, err error) 
 
 // recordAttachment omits a table that is detached because the publisher has given it a parent or a bound outside the slice.
 func (e tableDetacher) recordAttachment(records *store.Store, child *ddl.Table) error {
-	if e.schema.findUnlistedParent(child.Ownership.PublisherOID) != 0 {
+	parentOID := e.schema.findUnlistedParent(child.Ownership.PublisherOID)
+	parent := e.schema.parents[parentOID]
+	becomesDefault := parent != nil && slices.ContainsFunc(parent.change.Parent.FormerPartitions, func(former schema.Partition) bool {
+		return former.OID == child.Ownership.PublisherOID && former.Values.IsDefault
+	})
+	if parentOID != 0 && !becomesDefault {
 		return nil
 	}
-	return records.RecordAttachment(e.sessionContext, child.OID)
+	return records.RecordAttachment(e.sessionContext, child.OID, becomesDefault)
 }
 
 // readTableByOID returns nil for a table that has been dropped.

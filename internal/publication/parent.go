@@ -316,15 +316,17 @@ func (d *changeDescriber) describeParentChanges(effect transition) []schema.Tabl
 			child := d.state.Relations.Get(childOID)
 			isInSlice := d.slice.byOID[childOID] != nil || d.slice.parents[childOID] != nil
 			hasUnlistedBound := later.children[childOID].Table == nil && !hasSameBound(earlierChildren[childOID], child)
+			hasTablesInSlice := isInSlice || isAboveParent[childOID]
+			becomesDefault := hasUnlistedBound && hasTablesInSlice && child.GetVisibleParent() == oid && isDefaultPartition(child)
 			// A subscriber does not learn when the default partition gets the range of one outside the slice.
-			if later.hiddenChildren[childOID].Table != nil || child.GetVisibleParent() == oid && (isInSlice || isAboveParent[childOID] || !hasUnlistedBound && !hasDefault) {
+			if later.hiddenChildren[childOID].Table != nil || child.GetVisibleParent() == oid && (hasTablesInSlice && !becomesDefault || !hasUnlistedBound && !hasDefault) {
 				continue
 			}
 			if !isInSlice { // its new name is outside the slice too
 				child.Table = nil
 			}
 			change.Parent.FormerPartitions = append(change.Parent.FormerPartitions,
-				schema.Partition{OID: childOID, Name: cmp.Or(child.Table, earlierChildren[childOID].Table).Name})
+				schema.Partition{OID: childOID, Name: cmp.Or(child.Table, earlierChildren[childOID].Table).Name, Values: schema.PartitionValues{IsDefault: becomesDefault}})
 		}
 	}
 	return changes

@@ -61,11 +61,15 @@ var errUnknownOrder = errors.New("the default partition may still have the rows 
 // IsInDefaultPartition reports whether a member's bound narrows when the target gains a partition.
 func (t *Table) IsInDefaultPartition(oid pg.OID) bool {
 	for ; oid != t.Table.OID && t.members[oid].Definition != nil; oid = t.members[oid].Parent {
-		if strings.Contains(t.members[oid].Definition.PartitionBound, ":is_default true") {
+		if isDefaultPartition(t.members[oid]) {
 			return true
 		}
 	}
 	return false
+}
+
+func isDefaultPartition(relation schema.Relation) bool {
+	return relation.Definition != nil && strings.Contains(relation.Definition.PartitionBound, ":is_default true")
 }
 
 // defaultSplit detects that a transaction fills new partitions of a target, and only then removes rows from a default

@@ -16,12 +16,13 @@ type FormerAttachment struct {
 }
 
 // RecordAttachment precedes the DETACH PARTITION of table. It waits neither for a lock on table nor for another transaction's records.
-func (s *Store) RecordAttachment(ctx context.Context, table pg.OID) error {
-	_, err := s.Conn.Exec(ctx, `WITH attachment AS (SELECT inhrelid::regclass, inhparent::regclass, pg_get_expr(relpartbound, 0)
+// becomesDefault records DEFAULT instead of its bound.
+func (s *Store) RecordAttachment(ctx context.Context, table pg.OID, becomesDefault bool) error {
+	_, err := s.Conn.Exec(ctx, `WITH attachment AS (SELECT inhrelid::regclass, inhparent::regclass, CASE WHEN $2 THEN 'DEFAULT' ELSE pg_get_expr(relpartbound, 0) END
 			FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE inhrelid = $1 AND relispartition),
 		outdated AS (DELETE FROM pgfanout.detached_partitions WHERE ctid = ANY (ARRAY(SELECT ctid FROM pgfanout.detached_partitions
 			WHERE table_oid = $1 AND (table_oid, parent_oid, bound) NOT IN (TABLE attachment) AND EXISTS (TABLE attachment) FOR UPDATE SKIP LOCKED)))
-		INSERT INTO pgfanout.detached_partitions TABLE attachment EXCEPT SELECT * FROM pgfanout.detached_partitions WHERE table_oid = $1`, table)
+		INSERT INTO pgfanout.detached_partitions TABLE attachment EXCEPT SELECT * FROM pgfanout.detached_partitions WHERE table_oid = $1`, table, becomesDefault)
 	return err
 }
 

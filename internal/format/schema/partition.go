@@ -35,6 +35,7 @@ type Parent struct {
 	// Database.FormatCollation that such a server must have.
 	RequiredEncoding, RequiredCollation string
 	// FormerPartitions has the OID and the Name of each table that the change has detached from the table, or has dropped.
+	// Values.IsDefault marks an unpublished one that is now its default partition, and has tables of the slice below it.
 	FormerPartitions []Partition
 	// DepartedMembers has the OID and the Name of each partition that leaves the slice because an ancestor ceases to publish its rows,
 	// unless another parent is between it and the table.
