@@ -28,6 +28,8 @@ var RelayStates = []RelayState{RelayStarting, RelayBootstrapping, RelayRebuildin
 type Status struct {
 	Relay RelayStatus  `json:"relay"`
 	Slots []SlotStatus `json:"slots"`
+	// IsDecoding reports that the change log can still grow, even if the relay is stalled.
+	IsDecoding bool `json:"decoding,omitzero"`
 }
 
 // PrimaryID identifies a primary of the publisher across its restarts, until it is promoted again.

@@ -27,6 +27,7 @@ type healthState struct {
 type health struct {
 	relayName  string
 	corruption atomic.Pointer[changelog.CorruptionError] // found by a reader and not yet repaired
+	isDecoding atomic.Bool                               // see protocol.Status
 
 	mutex   sync.Mutex // guards the fields below
 	current healthState

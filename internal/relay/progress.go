@@ -13,13 +13,14 @@ import (
 // stallTimeout is the time without progress after which a relay is stalled, even if nothing has returned an error.
 const stallTimeout = 7 * time.Second
 
-// progressMonitor detects ingestion that stands still while work is pending.
+// progressMonitor detects ingestion that stands still while work is pending, and a physical slot that cannot advance.
 type progressMonitor struct {
 	*relay
 	lastLSN     pg.LSN
 	lastLogSize int64
 	// idleCheckCount counts checks instead of measuring time, so a pause of the whole process is no stall.
-	idleCheckCount int
+	idleCheckCount   int
+	slotFailureCount int // of consecutive checks
 }
 
 func (m *progressMonitor) checkProgress(context.Context) error {
@@ -31,8 +32,13 @@ func (m *progressMonitor) checkProgress(context.Context) error {
 func (m *progressMonitor) findStall() error {
 	log := m.store.GetLog()
 	if log == nil || m.health.getIngestionState().state != protocol.RelayStreaming {
-		m.idleCheckCount = 0
+		m.idleCheckCount, m.slotFailureCount = 0, 0
+		m.health.isDecoding.Store(false)
 		return nil
+	}
+	slotErr := m.hosts.CheckSlot()
+	if m.slotFailureCount++; slotErr == nil {
+		m.slotFailureCount = 0
 	}
 	primary, err := m.hosts.GetPrimary()
 	lsn, logSize := pg.LSN(m.decodedLSN.Load()), log.GetSize()
@@ -41,10 +47,14 @@ func (m *progressMonitor) findStall() error {
 		m.idleCheckCount = 0
 	}
 	m.lastLSN, m.lastLogSize = lsn, logSize
+	isDecoding := time.Duration(m.idleCheckCount)*pollInterval < stallTimeout
+	m.health.isDecoding.Store(isDecoding)
 	switch {
 	case m.fileWriter.getDuration() > stallTimeout:
 		return fmt.Errorf("a write to data_directory %s has not returned for %s", m.settings.DataDirectory, stallTimeout)
-	case time.Duration(m.idleCheckCount)*pollInterval < stallTimeout:
+	case isDecoding && time.Duration(m.slotFailureCount)*pollInterval >= stallTimeout:
+		return fmt.Errorf("its physical slot cannot advance, so max_slot_wal_keep_size will invalidate it: %w", slotErr)
+	case isDecoding:
 		return nil
 	case err != nil:
 		return err

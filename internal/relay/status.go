@@ -56,7 +56,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 }
 
 func (r *relay) getStatus() protocol.Status {
-	status := protocol.Status{Relay: r.getRelayStatus(), Slots: []protocol.SlotStatus{}}
+	status := protocol.Status{Relay: r.getRelayStatus(), Slots: []protocol.SlotStatus{}, IsDecoding: r.health.isDecoding.Load()}
 	slots := slices.Clone(r.slots.ListSlots())
 	for _, subscription := range r.config.getConfig().Subscriptions {
 		if !slices.ContainsFunc(slots, func(current slot.Slot) bool { return current.Name == subscription.Name }) {

@@ -201,6 +201,17 @@ func (m *Monitor) CheckPrimary(primary Primary) error {
 	return m.requireNoSuccessor()
 }
 
+// CheckSlot returns an error if the last poll could not advance the relay's physical slot on the primary.
+func (m *Monitor) CheckSlot() error {
+	primary, err := m.GetPrimary()
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.findWatcher(primary.Host).advanceErr
+}
+
 // CountAddresses returns the number of hosts that lead to the server of primary. Each has a connection that polls it.
 func (m *Monitor) CountAddresses(primary Primary) (count int) {
 	m.mutex.Lock()

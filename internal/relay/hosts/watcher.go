@@ -37,6 +37,8 @@ type watcher struct {
 	// The observation, guarded by monitor.mutex. status is that of the last successful poll.
 	status publisher.HostStatus
 	err    error
+	// advanceErr is why the last advanceSlot could not advance an existing slot, or nil.
+	advanceErr error
 	// readOnlyAt is the start of the last poll at which the host was a standby, and downAt that of the last at which
 	// its server was not running.
 	readOnlyAt, downAt time.Time
@@ -160,6 +162,12 @@ var errNoSlotLimit = errors.New("the host has max_slot_wal_keep_size = -1, so a 
 
 // advanceSlot makes the host retain the WAL from the latest checkpoint that would survive its promotion.
 func (w *watcher) advanceSlot(ctx context.Context, conn *pgx.Conn, observed Primary) error {
+	var advanceErr error
+	defer func() {
+		w.monitor.mutex.Lock()
+		defer w.monitor.mutex.Unlock()
+		w.advanceErr = advanceErr
+	}()
 	data := w.monitor.options.Data
 	isFollowed := data.IsFollowing(observed)
 	checkpoints := data.GetCheckpoints()
@@ -181,8 +189,8 @@ func (w *watcher) advanceSlot(ctx context.Context, conn *pgx.Conn, observed Prim
 	if targetLSN == restartLSN && !observed.Status.HasIdleSlotTimeout {
 		return limitErr
 	}
-	if err := errors.Join(limitErr, slot.Advance(ctx, conn, targetLSN)); err != nil {
-		return err
+	if advanceErr = slot.Advance(ctx, conn, targetLSN); advanceErr != nil || limitErr != nil {
+		return errors.Join(limitErr, advanceErr)
 	}
 	// A crash returns the slot to its durable position, and the next checkpoint invalidates it if that exceeds the limit.
 	w.savedSlotLSN = min(cmp.Or(w.savedSlotLSN, observed.Status.RedoLSN), restartLSN)
