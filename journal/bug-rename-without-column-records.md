@@ -14,3 +14,18 @@ no sign of whether an operator has made it, so it is performed and the table is 
 **Cost.** One statement for each such table. If an operator has already exchanged the names of a table without records, its rows are right, but its views read the other column.
 
 **Test.** `testbed/bugs/adoption/rename_after_adopt_*.sh`, and `testbed/compat/testdata/unrecorded_columns.txt`.
+
+## Other effects of missing records
+
+**Symptom.** The same test found three more. A table or column that was replaced on the subscriber was accepted. A table swap deleted the dropped table's rows.
+A `resync` after a restore overwrote a subscriber-only column whose name the publisher had begun to use.
+
+**Fix.** A session now records such tables before its first entry, from the relay's definitions at its position. It omits those with a later rename in the relay's log, which
+answers the objection above. A restored record still tells which of the publisher's columns the table had, so a `resync` checks the others for local values.
+
+**Open.** If that `resync` precedes any such session, and has skipped a rename, it adds a new column, and the former one stays for its views. A restore renumbers columns
+after a dropped one, and the records have no names, so any guess could overwrite a subscriber-only column. After `adopt` without any applier, no record exists at all.
+
+**Cost.** One query at the start of each session.
+
+**Test.** `insert_after_adopt_accepts_replaced_table`, `swap_after_adopt_deletes_rows_of_dropped_table` and `resync_after_restore_overwrites_local_column` in `testbed/bugs/adoption`.

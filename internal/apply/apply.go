@@ -66,7 +66,8 @@ type applier struct {
 	subscriberTimeline subscriberTimeline
 	files              fileChecker
 	relayIndex         int
-	baselineRetryDelay time.Duration // the last one that has elapsed
+	isUnrecordable     map[pg.OID]bool // the tables that recordBaselineColumns has omitted
+	baselineRetryDelay time.Duration   // the last one that has elapsed
 	// needsNextRelay takes effect at the start of the next session, so that a relay receives the reports of its own refusal.
 	needsNextRelay bool
 	fillfactors    *fillfactorAdjuster

@@ -25,22 +25,39 @@ import (
 // minBaselineRetryDelay doubles with each attempt, so that an entry of any size completes between two of them.
 const minBaselineRetryDelay = time.Second
 
-// applyBaseline precedes the session's first entry, unless the store has the record of its publisher.
+func (s *session) readBaseline(state *order.State, selectsColumns bool) (changes []schema.TableChange, _ error) {
+	for {
+		message, err := s.relay.getClient().DescribeBaseline(s.group.ctx, protocol.TargetsRequest{
+			SlotRequest: protocol.SlotRequest{Subscription: s.subscription.Name}, LSN: state.Position.LSN, SelectsColumns: selectsColumns, Offset: len(changes),
+		})
+		if err != nil {
+			return nil, err
+		}
+		page, err := entry.ParseSchemaChange(message)
+		if len(page) == 0 || err != nil {
+			return changes, err
+		}
+		changes = append(changes, page...)
+	}
+}
+
+func isAwaitingCopy(state *order.State, name schema.TableName) bool {
+	return slices.ContainsFunc(state.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name })
+}
+
+// applyBaseline precedes the session's first entry. Types and inheritance are complete once the store has the record of its publisher.
 func (s *session) applyBaseline(info *protocol.StreamInfo, state *order.State) error {
-	if state.Generation == 0 || s.subscription.GetSchemaChanges() == config.SchemaChangesNone {
+	if state.Generation == 0 {
 		return nil
+	}
+	if err := s.recordBaselineColumns(state); err != nil || s.subscription.GetSchemaChanges() == config.SchemaChangesNone {
+		return err
 	}
 	ctx := s.group.ctx
 	if isRecorded, err := s.control.store.HasPublisher(ctx); isRecorded || err != nil {
 		return err
 	}
-	message, err := s.relay.getClient().DescribeBaseline(ctx, protocol.TargetsRequest{
-		SlotRequest: protocol.SlotRequest{Subscription: s.subscription.Name}, LSN: state.Position.LSN,
-	})
-	if err != nil {
-		return err
-	}
-	changes, err := entry.ParseSchemaChange(message)
+	changes, err := s.readBaseline(state, false)
 	if err != nil {
 		return err
 	}
@@ -48,7 +65,7 @@ func (s *session) applyBaseline(info *protocol.StreamInfo, state *order.State) e
 	w := s.newEntryWriter(order.Entry{Header: header}, newTableCache(s.control), nil, info)
 	for _, change := range changes {
 		// A table that awaits a copy may have missed changes of its types.
-		if !slices.ContainsFunc(state.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == change.After.Table.Name }) {
+		if !isAwaitingCopy(state, change.After.Table.Name) {
 			if err = newDDLRunner(w, &change).runRequired(func(g *ddl.Generator) { g.RecordBaselineTypes(&change) }); err != nil {
 				return err
 			}

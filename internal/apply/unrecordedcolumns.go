@@ -1,9 +1,73 @@
 package apply
 
-import "pgfanout/internal/config"
+import (
+	"slices"
+	"strings"
 
-// recordUnrecordedColumns precedes all DDL of a message. After an adoption or a restore, only the first row change of a table would
-// record its columns. The records commit at once, so that they also describe the result of repair SQL.
+	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/schema"
+)
+
+// recordBaselineColumns precedes the session's first entry. It gives the tables of an adopted or restored subscriber the records
+// that their first row change would, so that a replaced table or column is noticed.
+func (s *session) recordBaselineColumns(state *order.State) error {
+	tables, err := s.control.store.ListUnrecordedTables(s.group.ctx)
+	if !slices.ContainsFunc(tables, func(table store.UnrecordedTable) bool {
+		return !s.isUnrecordable[table.OID] && !isAwaitingCopy(state, table.TableName)
+	}) {
+		return err
+	}
+	changes, err := s.readBaseline(state, true)
+	if err != nil {
+		return err
+	}
+	sources := map[schema.TableName]*schema.Table{}
+	for _, change := range changes {
+		sources[change.After.Table.Name] = change.After.Table
+	}
+	s.isUnrecordable = map[pg.OID]bool{}
+	var statements []string
+	for _, table := range tables {
+		source := sources[table.TableName]
+		if numbers := matchColumnNames(table, source); len(numbers) > 0 && !isAwaitingCopy(state, table.TableName) {
+			statements = append(statements, s.control.store.ID.GetColumnNumbersSQL(table.OID, source.OID, numbers))
+		} else {
+			s.isUnrecordable[table.OID] = true
+		}
+	}
+	const tablesPerTransaction = 500
+	for chunk := range slices.Chunk(statements, tablesPerTransaction) {
+		// A prepared transaction can have written the same records.
+		_, err = s.control.store.Conn.Exec(s.group.ctx, "SET LOCAL lock_timeout = '250ms'; "+strings.Join(chunk, "; "))
+		if err != nil && !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+			return err
+		}
+	}
+	return nil
+}
+
+// matchColumnNames returns nil unless table can be the counterpart of source, which may be nil, and has all of its columns.
+func matchColumnNames(table store.UnrecordedTable, source *schema.Table) store.ColumnNumbers {
+	if source == nil || table.PublisherOID != 0 && table.PublisherOID != source.OID {
+		return nil
+	}
+	numbers := store.ColumnNumbers{}
+	for _, column := range source.Columns {
+		index := slices.Index(table.ColumnNames, column.Name)
+		if index < 0 {
+			return nil
+		}
+		numbers[column.Number] = table.ColumnNumbers[index]
+	}
+	return numbers
+}
+
+// recordUnrecordedColumns precedes all DDL of a message. It records the tables that recordBaselineColumns has omitted.
+// The records commit at once, so that they also describe the result of repair SQL.
 func (e columnEditor) recordUnrecordedColumns() error {
 	err := e.readCatalog()
 	for _, change := range e.changes {

@@ -22,6 +22,10 @@ type TargetsRequest struct {
 	LSN pg.LSN `json:"lsn"`
 	// ColumnNames, unless empty, restricts PathTargets to the tables that publish one of these columns.
 	ColumnNames [][]byte `json:"column_names,omitzero"`
+	// SelectsColumns makes PathBaseline describe only columns, for all tables in which the relay knows of no later rename.
+	SelectsColumns bool `json:"selects_columns,omitzero"`
+	// Offset is the number of tables in the earlier responses of PathBaseline. The last response has none.
+	Offset int `json:"offset,omitzero"`
 }
 
 // ListTargets returns the names of the tables that request selects.

@@ -86,7 +86,10 @@ func (o operation) describeRoots(ctx context.Context, request protocol.TargetsRe
 }
 
 func (o operation) describeBaseline(ctx context.Context, request protocol.TargetsRequest) (entry.Message, error) {
-	return stream.DescribeBaseline(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN)
+	if request.SelectsColumns {
+		return stream.DescribeColumns(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN, request.Offset)
+	}
+	return stream.DescribeBaseline(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN, request.Offset)
 }
 
 func (o operation) readOrigins(ctx context.Context, _ protocol.SlotRequest) ([]protocol.TableOrigins, error) {

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -38,7 +39,7 @@ func DescribeRoots(ctx context.Context, log *changelog.Log, publications []strin
 }
 
 // DescribeBaseline returns the result of protocol.Client.DescribeBaseline.
-func DescribeBaseline(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) (entry.Message, error) {
+func DescribeBaseline(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN, offset int) (entry.Message, error) {
 	targets, err := resolveTargetsAt(ctx, log, publications, keepsPartitions, lsn)
 	var changes []schema.TableChange
 	isDescribed := map[pg.OID]bool{}
@@ -53,7 +54,36 @@ func DescribeBaseline(ctx context.Context, log *changelog.Log, publications []st
 			changes = append(changes, change)
 		}
 	}
-	return entry.AppendSchemaChange(nil, changes), err
+	return encodePage(changes, offset), err
+}
+
+// DescribeColumns is DescribeBaseline for protocol.TargetsRequest.SelectsColumns. An operator may have made a later rename already.
+func DescribeColumns(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN, offset int) (entry.Message, error) {
+	targets, err := resolveTargetsAt(ctx, log, publications, keepsPartitions, lsn)
+	var changes []schema.TableChange
+	for _, target := range targets {
+		latest := cmp.Or(log.GetState().Relations.Get(target.Table.OID).Table, target.Table)
+		if !slices.ContainsFunc(target.Table.Columns, func(column schema.Column) bool {
+			index := latest.FindColumnByNumber(column.Number)
+			return index >= 0 && latest.Columns[index].Name != column.Name
+		}) && latest.Name == target.Table.Name {
+			changes = append(changes, schema.TableChange{After: &schema.SliceTable{Table: target.Table}})
+		}
+	}
+	return encodePage(changes, offset), err
+}
+
+// maxPageSize leaves room in protocol.MaxBodySize for the last change and for base64.
+const maxPageSize = protocol.MaxBodySize / 2
+
+// encodePage returns a SchemaChange message with the changes from offset on that fit in one response.
+func encodePage(changes []schema.TableChange, offset int) entry.Message {
+	changes = changes[min(max(offset, 0), len(changes)):]
+	count := 0
+	for size := 0; count < len(changes) && size < maxPageSize; count++ {
+		size += len(schema.AppendTableChange(nil, changes[count]))
+	}
+	return entry.AppendSchemaChange(nil, changes[:count])
 }
 
 // ListTargets returns the names of the tables that receive the rows of publications at lsn. publications are in UTF-8.

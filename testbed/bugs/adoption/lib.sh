@@ -1,7 +1,7 @@
 # Functions for subscribers without records of their columns.
 . "$(dirname "$0")/../known/lib.sh"
-# start_subscription leaves subscription s streaming, after an adoption or, with VARIANT=restore, after a dump and restore of the subscriber.
-start_subscription() {
+# create_subscription leaves subscription s without an applier, after an adoption or, with VARIANT=restore, after a dump and restore of the subscriber.
+create_subscription() {
   if [ "${VARIANT:-}" = restore ]; then
     start_replication
     stop_applier
@@ -14,6 +14,5 @@ start_subscription() {
     write_config; start_relay
     wait_until 30 is_relay_streaming && "$PGFANOUT" adopt s --from-subscription builtin || fail_setup "adopt"
   fi
-  start_applier
-  wait_for_subscriber 30 || fail_setup "start of the applier"
 }
+start_subscription() { create_subscription; start_applier; require_subscriber; }
