@@ -9,6 +9,7 @@ or the child renamed or converted its column. A generated column that the child 
 
 **Fix.** The children that keep the column are separated for the one statement that drops or renames the parent's, and then inherit again. A child's rename or conversion
 first gives the parent's retired column the name `NAME_dropped_N`. A retired generated column keeps its expression while a child needs it.
+A column that is added again takes the collation of the child's, and its base type if the retirement has replaced a domain.
 
 **Cost.** A few catalog queries for each dropped, released or converted column. Those children's columns and constraints become local.
 

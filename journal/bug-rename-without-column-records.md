@@ -20,11 +20,11 @@ no sign of whether an operator has made it, so it is performed and the table is 
 **Symptom.** The same test found three more. A table or column that was replaced on the subscriber was accepted. A table swap deleted the dropped table's rows.
 A `resync` after a restore overwrote a subscriber-only column whose name the publisher had begun to use.
 
-**Fix.** A session now records such tables before its first entry, from the relay's definitions at its position. It omits those with a later rename in the relay's log, which
+**Fix.** `adopt` now records its tables, and a session records the others before its first entry, from the relay's definitions at its position. It omits those with a later rename in the relay's log, which
 answers the objection above. A restored record still tells which of the publisher's columns the table had, so a `resync` checks the others for local values.
 
 **Open.** If that `resync` precedes any such session, and has skipped a rename, it adds a new column, and the former one stays for its views. A restore renumbers columns
-after a dropped one, and the records have no names, so any guess could overwrite a subscriber-only column. After `adopt` without any applier, no record exists at all.
+after a dropped one, and the records have no names, so any guess could overwrite a subscriber-only column. The variant `rename` of the last script shows it.
 
 **Cost.** One query at the start of each session.
 

@@ -28,3 +28,9 @@ it streams, and restarts its session after delays that double from one second. A
 **Cost.** One request in the protocol, made once. The parent lacks the child's rows for as long as the lock is unavailable.
 
 **Test.** `testbed/bugs/upgrade/applied_child_lacks_parent.sh`, with three variants.
+
+## Open: other changes that 0.2.0 has logged or prepared
+
+An independent test of the operator's commands, by a model, found that `NO INHERIT` in such a backlog is not followed, nor is a new child or a dropped partition that 0.2.0 has
+prepared (`upgrade/upgrade_omits_inheritance_change`). The result is that of 0.2.0 itself. No fix was built. A link that only the subscriber has may be its owner's,
+and a verdict runs no DDL, so the prepared cases would need a transaction of their own after it.

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -25,10 +26,10 @@ import (
 // minBaselineRetryDelay doubles with each attempt, so that an entry of any size completes between two of them.
 const minBaselineRetryDelay = time.Second
 
-func (s *session) readBaseline(state *order.State, selectsColumns bool) (changes []schema.TableChange, _ error) {
+func readBaseline(ctx context.Context, client *protocol.Client, subscriptionName string, state *order.State, selectsColumns bool) (changes []schema.TableChange, _ error) {
 	for {
-		message, err := s.relay.getClient().DescribeBaseline(s.group.ctx, protocol.TargetsRequest{
-			SlotRequest: protocol.SlotRequest{Subscription: s.subscription.Name}, LSN: state.Position.LSN, SelectsColumns: selectsColumns, Offset: len(changes),
+		message, err := client.DescribeBaseline(ctx, protocol.TargetsRequest{
+			SlotRequest: protocol.SlotRequest{Subscription: subscriptionName}, LSN: state.Position.LSN, SelectsColumns: selectsColumns, Offset: len(changes),
 		})
 		if err != nil {
 			return nil, err
@@ -57,7 +58,7 @@ func (s *session) applyBaseline(info *protocol.StreamInfo, state *order.State) e
 	if isRecorded, err := s.control.store.HasPublisher(ctx); isRecorded || err != nil {
 		return err
 	}
-	changes, err := s.readBaseline(state, false)
+	changes, err := readBaseline(ctx, s.relay.getClient(), s.subscription.Name, state, false)
 	if err != nil {
 		return err
 	}

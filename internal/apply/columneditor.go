@@ -36,6 +36,9 @@ func (e columnEditor) nameColumns(change *schema.TableChange, changed *changedTa
 		e.schema.formerGeneratedColumns = append(e.schema.formerGeneratedColumns, g.FormerGeneratedColumns...)
 	})
 	if err == nil {
+		err = e.requireNoFormerColumnReaders(change)
+	}
+	if err == nil {
 		err = e.runOptional(func(g *ddl.Generator) { g.ReleaseInheritedColumns(change) })
 	}
 	if err == nil {

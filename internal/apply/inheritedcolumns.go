@@ -28,11 +28,16 @@ func sortByInheritance(changes []*schema.TableChange) {
 
 // adaptToInheritance returns statements, with those that their column changes need in an inheritance tree.
 func (e *ddlRunner) adaptToInheritance(statements []ddl.Statement) (adapted []ddl.Statement, err error) {
+	isKept := map[string]bool{}
 	for _, statement := range statements {
 		replacements := []ddl.Statement{statement}
-		if statement.RemovedColumn != nil {
+		switch {
+		case statement.RemovedColumn != nil:
 			replacements, err = e.adaptColumnRemoval(statement)
-		} else if statement.IsConversion {
+			isKept[statement.RemovedColumn.Name] = len(replacements) > 1
+		case statement.InheritedColumn != nil && isKept[statement.InheritedColumn.Column.Name]:
+			replacements[0], err = ddl.MatchChildColumn(e.sessionContext, e.store.Conn, statement)
+		case statement.IsConversion:
 			replacements, err = e.adaptConversion(statement)
 		}
 		if err != nil {

@@ -167,11 +167,15 @@ func (e tableClaimer) wasOutsideSlice(table *ddl.Table, listTargets func() (map[
 func (e columnEditor) requireNoOverwrittenColumn(change *schema.TableChange, table *ddl.Table) error {
 	columns := change.After.Table.Columns
 	keyIndex := max(0, slices.IndexFunc(columns, func(column schema.Column) bool { return column.IsKey }))
-	if len(columns) == 0 || table.Records[change.GetTableOID()][columns[keyIndex].Number] == 0 {
-		return nil
+	var restoredNumbers []int16
+	if len(columns) > 0 && table.Records[change.GetTableOID()][columns[keyIndex].Number] == 0 {
+		var err error
+		if restoredNumbers, err = e.store.ListRestoredColumns(e.sessionContext, table.OID, change.GetTableOID()); !slices.Contains(restoredNumbers, columns[keyIndex].Number) {
+			return err
+		}
 	}
 	for _, column := range columns {
-		if table.FindColumn(column.Name) == nil {
+		if table.FindColumn(column.Name) == nil || slices.Contains(restoredNumbers, column.Number) {
 			continue
 		}
 		if _, err := e.checkExistingColumn(change, table, column, true, nil); err != nil {

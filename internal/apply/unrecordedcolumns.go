@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
 )
 
 // recordBaselineColumns precedes the session's first entry. It gives the tables of an adopted or restored subscriber the records
@@ -21,33 +23,49 @@ func (s *session) recordBaselineColumns(state *order.State) error {
 	}) {
 		return err
 	}
-	changes, err := s.readBaseline(state, true)
+	s.isUnrecordable, err = recordColumns(s.group.ctx, s.control.store, s.relay.getClient(), s.subscription.Name, state, tables)
+	return err
+}
+
+// RecordColumns is recordBaselineColumns for an adoption, which a resync can follow without any session.
+func (m *Maintenance) RecordColumns(ctx context.Context, client *protocol.Client, subscriptionName string) error {
+	tables, err := m.Store.ListUnrecordedTables(ctx)
+	if err == nil {
+		_, err = recordColumns(ctx, m.Store, client, subscriptionName, m.State, tables)
+	}
+	return err
+}
+
+func recordColumns(ctx context.Context, subscriberStore *store.Store, client *protocol.Client, subscriptionName string, state *order.State,
+	tables []store.UnrecordedTable,
+) (isOmitted map[pg.OID]bool, _ error) {
+	changes, err := readBaseline(ctx, client, subscriptionName, state, true)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	sources := map[schema.TableName]*schema.Table{}
 	for _, change := range changes {
 		sources[change.After.Table.Name] = change.After.Table
 	}
-	s.isUnrecordable = map[pg.OID]bool{}
+	isOmitted = map[pg.OID]bool{}
 	var statements []string
 	for _, table := range tables {
 		source := sources[table.TableName]
 		if numbers := matchColumnNames(table, source); len(numbers) > 0 && !isAwaitingCopy(state, table.TableName) {
-			statements = append(statements, s.control.store.ID.GetColumnNumbersSQL(table.OID, source.OID, numbers))
+			statements = append(statements, subscriberStore.ID.GetColumnNumbersSQL(table.OID, source.OID, numbers))
 		} else {
-			s.isUnrecordable[table.OID] = true
+			isOmitted[table.OID] = true
 		}
 	}
 	const tablesPerTransaction = 500
 	for chunk := range slices.Chunk(statements, tablesPerTransaction) {
 		// A prepared transaction can have written the same records.
-		_, err = s.control.store.Conn.Exec(s.group.ctx, "SET LOCAL lock_timeout = '250ms'; "+strings.Join(chunk, "; "))
+		_, err = subscriberStore.Conn.Exec(ctx, "SET LOCAL lock_timeout = '250ms'; "+strings.Join(chunk, "; "))
 		if err != nil && !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return isOmitted, nil
 }
 
 // matchColumnNames returns nil unless table can be the counterpart of source, which may be nil, and has all of its columns.

@@ -95,6 +95,9 @@ func (g *Generator) AddColumn(change *schema.TableChange, column schema.Column, 
 	if base := removeDomains(column); base.Type != column.Type {
 		statement.WithoutDomains = new(buildStatement(base))
 	}
+	if table.HasChildren && table.PartitionStrategy == 0 {
+		statement.InheritedColumn = &ColumnAddition{ParentOID: table.OID, Column: column}
+	}
 	g.Statements = append(g.Statements, statement)
 	if defaultClause != "" {
 		g.addStatement("ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT", owner, pg.QuoteIdentifier(column.Name))

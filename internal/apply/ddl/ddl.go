@@ -45,6 +45,8 @@ type Statement struct {
 	// NewTypes lists, as SQL, the user-defined types that the statement gives columns of AlteredTable. It evaluates their constraints.
 	NewTypes     []string
 	AlteredTable pg.OID
+	// InheritedColumn is nil unless the statement adds a column to an inheritance parent.
+	InheritedColumn *ColumnAddition
 	// WithoutDomains adds the same column with the base type of its domain, or is nil.
 	WithoutDomains *Statement
 	// CreatedTable is the change whose table the statement creates, or nil.

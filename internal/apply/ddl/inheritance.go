@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -70,6 +71,35 @@ func ExcludeChildren(ctx context.Context, conn *pgx.Conn, statement Statement, l
 		})
 	}
 	return SuspendLinks(links, statements...), err
+}
+
+// ColumnAddition is a new column of an inheritance parent.
+type ColumnAddition struct {
+	ParentOID pg.OID
+	Column    schema.Column
+}
+
+// MatchChildColumn returns statement, which has an InheritedColumn, in the form that can merge with a child's column of that name.
+// That can have a collation, which the applier does not receive, and has lost its domain if the parent has retired it.
+func MatchChildColumn(ctx context.Context, conn *pgx.Conn, statement Statement) (Statement, error) {
+	addition := statement.InheritedColumn
+	var child Column
+	err := conn.QueryRow(ctx, descendantsSQL+`SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = typnamespace), typname::text, atttypmod,
+		CASE WHEN attcollation = typcollation THEN '' ELSE attcollation::regcollation::text END FROM pg_attribute, LATERAL (SELECT * FROM pg_type WHERE oid = atttypid OFFSET 0) t
+		WHERE attrelid = ANY (ARRAY(SELECT oid FROM tree WHERE depth > 0)) AND attname = $2 LIMIT 1`, addition.ParentOID, addition.Column.Name).
+		Scan(&child.TypeNamespace, &child.TypeName, &child.TypeModifier, &child.Collation)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return statement, nil
+	case statement.WithoutDomains != nil && child.HasTypeOf(removeDomains(addition.Column)):
+		statement = *statement.WithoutDomains
+	case !child.HasTypeOf(addition.Column):
+		return statement, err
+	}
+	if child.Collation != "" {
+		statement.SQL, statement.ScriptSQL = statement.SQL+" COLLATE "+child.Collation, statement.ScriptSQL+" COLLATE "+child.Collation
+	}
+	return statement, nil
 }
 
 // notNullRenamesSQL selects the statements that give the NOT NULL constraints of the columns $2 one name in all

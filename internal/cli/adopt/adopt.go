@@ -260,7 +260,10 @@ func (a *adopter) storeHandover(ctx context.Context, h *handover, source string)
 		if err := a.Store.SetAdoptionSource(ctx, source); err != nil {
 			return err
 		}
-		return a.Store.ReplaceState(ctx, h.state)
+		if err := a.Store.ReplaceState(ctx, h.state); err != nil {
+			return err
+		}
+		return a.Relays.CallAny(func(client *protocol.Client) error { return a.RecordColumns(ctx, client, a.Subscription.Name) })
 	})
 }
 

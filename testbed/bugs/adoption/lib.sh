@@ -1,8 +1,8 @@
 # Functions for subscribers without records of their columns.
 . "$(dirname "$0")/../known/lib.sh"
-# create_subscription leaves subscription s without an applier, after an adoption or, with VARIANT=restore, after a dump and restore of the subscriber.
+# create_subscription leaves subscription s without an applier, after an adoption or, with VARIANT=restore or rename, after a dump and restore of the subscriber.
 create_subscription() {
-  if [ "${VARIANT:-}" = restore ]; then
+  if [[ ${VARIANT:-} = @(restore|rename) ]]; then
     start_replication
     stop_applier
     "$PG_BIN/pg_dump" "$(format_dsn "$SUBSCRIBER_PORT")" >dump.sql || fail_setup "pg_dump"

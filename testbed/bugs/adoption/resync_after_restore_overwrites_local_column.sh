@@ -2,6 +2,7 @@
 # Promise: D4, D13 (a new column stops if the subscriber has its own values under that name), D1 (renames follow).
 # Trigger: `resync` follows `adopt`, or with VARIANT=restore the restore of a subscriber's dump, as the runbook prescribes for an old one. Meanwhile the
 #   publisher has renamed a column, and has added one with the name of a subscriber-only column. CONTROL=1 first applies one UPDATE.
+#   VARIANT=rename restores too, and omits the new column.
 # Effect: the copy silently overwrites the subscriber-only values, and a view of the renamed column returns stale values from then on.
 # Cause: requireNoOverwrittenColumn (internal/apply/retirement.go) and the renames of a resync need valid rows of pgfanout.replicated_columns.
 #   Those have attnums but no names, so a restore invalidates them.
@@ -13,7 +14,8 @@ query_subscriber "ALTER TABLE t ADD note text"
 create_subscription
 query_subscriber "UPDATE t SET note = 'local'"
 if is_control; then start_applier; query_publisher "UPDATE t SET price = price"; wait_for_subscriber 30 || fail_setup "UPDATE"; stop_applier; fi
-query_publisher "ALTER TABLE t RENAME price TO amount" "ALTER TABLE t ADD note text DEFAULT 'publisher'"
+query_publisher "ALTER TABLE t RENAME price TO amount"
+[ "${VARIANT:-}" = rename ] || query_publisher "ALTER TABLE t ADD note text DEFAULT 'publisher'"
 "$PGFANOUT" resync s || fail_setup "resync"
 start_applier
 has_settled() { wait_for_subscriber 1 || has_state blocked; }
