@@ -3,8 +3,11 @@ package relay
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/relay/stream"
 )
@@ -35,9 +38,21 @@ func (s *server) handleSnapshot(writer http.ResponseWriter, request *http.Reques
 	}
 	// The client receives the error.
 	_ = protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
+		go s.cancelAtPrimaryChange(ctx, s.hosts.GetLastPrimary().Status.GetIncarnation(), output)
 		return active.serveSnapshot(ctx, s.copyResources, snapshotRequest.Staged, output)
 	})
 	return nil
+}
+
+// cancelAtPrimaryChange ends a snapshot, with its planning and its ranges, once the primary is not incarnation. A query
+// that a failed machine never acknowledges would otherwise wait for TCP's retransmission timeout.
+func (s *server) cancelAtPrimaryChange(ctx context.Context, incarnation pg.Incarnation, output *protocol.Sender) {
+	for task.Sleep(ctx, interruptInterval) == nil {
+		if s.hosts.GetLastPrimary().Status.GetIncarnation() != incarnation {
+			output.Cancel(fmt.Errorf("%w, because the publisher's primary has changed", errSnapshotEnded))
+			return
+		}
+	}
 }
 
 // serveSnapshot holds a snapshot until its client disconnects, another replaces it, or the stream ends.
