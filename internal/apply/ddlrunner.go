@@ -21,14 +21,15 @@ import (
 type ddlRunner struct {
 	*controlConnection // that of the entry's transaction
 	// outerConnection is outside the entry's transaction, so its statements commit at once.
-	outerConnection *controlConnection
-	header          *entry.Header
-	info            *protocol.StreamInfo
-	schema          *schemaState
-	logger          *slog.Logger
-	mode            config.SchemaChanges
-	isInDoubt       bool                  // the publisher may roll back the entry
-	messageChanges  []*schema.TableChange // unaffected by selectChanges
+	outerConnection   *controlConnection
+	header            *entry.Header
+	info              *protocol.StreamInfo
+	schema            *schemaState
+	logger            *slog.Logger
+	mode              config.SchemaChanges
+	isInDoubt         bool                  // the publisher may roll back the entry
+	messageChanges    []*schema.TableChange // unaffected by selectChanges
+	intersectedTables []pg.OID              // see entry.CopyStart
 
 	discardModels     func(...*schema.TableChange)
 	recordPendingCopy func(entry.CopyRequired) error
@@ -46,6 +47,7 @@ type ddlRunner struct {
 
 func newDDLRunner(w *entryWriter, changes ...*schema.TableChange) *ddlRunner {
 	return &ddlRunner{
+		intersectedTables: w.copy.intersectedTables,
 		controlConnection: w.controlConnection, outerConnection: w.tables.controlConnection,
 		header: w.header, info: w.info, schema: &w.schema, logger: w.logger, mode: w.schema.subscription.GetSchemaChanges(),
 		discardModels: w.discardModels, recordPendingCopy: w.recordPendingCopy, getSettings: w.sequencer.GetSettings, listTargets: w.listTargets,

@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -197,7 +198,7 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 		}
 		return e.releaseName(occupant)
 	}
-	if occupant.Follows(oid) && hasOtherRole(change, occupant) {
+	if occupant.Follows(oid) && (hasOtherRole(change, occupant) || e.isUncopiedRoot(change, occupant)) {
 		return e.releaseName(occupant)
 	}
 	if e.isHandedOver(occupant.Name) && !needsFreeName {
@@ -245,9 +246,25 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 	parent, _ := e.schema.findParent(oid)
 	canJoinParent := parent == nil || occupant.CanShareColumns(change.After.Table, true)
 	if (usage.IsCustomized || occupant.HasLocalStructure(change)) && occupant.CanSucceed(change) && canJoinParent {
+		if isReplaceable, err := e.canRenameOver(change, occupant, renamed); err != nil {
+			return err
+		} else if isReplaceable && usage.Dependent == "" {
+			return e.releaseName(occupant)
+		}
 		return e.reuseTable(change, occupant, renamed)
 	}
 	return e.releaseName(occupant)
+}
+
+// canRenameOver reports whether no copy will fill occupant, and renamed, which may be nil, has its owner and all its grants.
+func (e tableNamer) canRenameOver(change *schema.TableChange, occupant, renamed *ddl.Table) (canRename bool, err error) {
+	if renamed == nil || e.header.Kind != entry.Copy || !slices.Contains(e.intersectedTables, change.GetTableOID()) || occupant.HasLocalStructure(change) {
+		return false, nil
+	}
+	err = e.store.Conn.QueryRow(e.sessionContext, `SELECT renamed.relowner = occupant.relowner AND coalesce(renamed.relacl, '{}') @> coalesce(occupant.relacl, '{}')
+			AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal)
+		FROM pg_class occupant, pg_class renamed WHERE occupant.oid = $1 AND renamed.oid = $2`, occupant.OID, renamed.OID).Scan(&canRename)
+	return canRename, err
 }
 
 // newRetiredNameError refuses to take the name of a retired table that the subscriber may be using.
@@ -283,6 +300,13 @@ func hasOtherRole(change *schema.TableChange, table *ddl.Table) bool {
 		return !table.IsReplicated && table.PartitionStrategy == 0 && table.HasChildren
 	}
 	return change.Parent.IsPublished && table.IsReplicated && (table.PartitionStrategy == 0 || len(change.Partitions) > 0 && !slices.ContainsFunc(change.Partitions, table.HasKeyOf))
+}
+
+// isUncopiedRoot reports whether the Copy entry has created an ordinary table for the rows of a root that change makes a parent again.
+func (e tableNamer) isUncopiedRoot(change *schema.TableChange, table *ddl.Table) bool {
+	changed := e.schema.changedTables[change.GetTableOID()]
+	return change.Parent != nil && change.Parent.IsPublished && changed != nil && changed.awaitsFirstCopy &&
+		table.Ownership.State == store.ObjectCreated && table.PartitionStrategy == 0 && !table.HasChildren
 }
 
 // isMemberOfOtherTable reports whether occupant is a partition of a table that has received its rows, and that does

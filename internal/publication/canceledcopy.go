@@ -32,17 +32,20 @@ type canceledCopy struct {
 
 // canceledCopies is the zero value unless the filter reads the entries that a held stream skips.
 type canceledCopies struct {
-	copyState       *schema.State
-	canceledByOID   map[pg.OID]canceledCopy
-	isRequested     map[schema.TableName]bool // see entry.PendingCopy
-	isRefused       map[schema.TableName]bool // see entry.CopyModeExclude
-	incompleteTable schema.TableName
+	copyState        *schema.State
+	canceledByOID    map[pg.OID]canceledCopy
+	isRequested      map[schema.TableName]bool // see entry.PendingCopy
+	isRefused        map[schema.TableName]bool // see entry.CopyModeExclude
+	incompleteTables []*schema.Table
+	attachedOIDs     []pg.OID // see ListAttachedTables
+	unwrittenOIDs    []pg.OID
 }
 
-// SetCopyState precedes the entries that a held stream skips. copyState is in force at their end.
-func (f *Filter) SetCopyState(copyState *schema.State) {
+// SetCopyState precedes the entries that a held stream skips. copyState is in force at their end. unwrittenOIDs has tables that have never had a row.
+func (f *Filter) SetCopyState(copyState *schema.State, unwrittenOIDs []pg.OID) {
 	f.canceledCopies = canceledCopies{
-		copyState: copyState, canceledByOID: map[pg.OID]canceledCopy{}, isRequested: map[schema.TableName]bool{}, isRefused: map[schema.TableName]bool{},
+		copyState: copyState, unwrittenOIDs: unwrittenOIDs,
+		canceledByOID: map[pg.OID]canceledCopy{}, isRequested: map[schema.TableName]bool{}, isRefused: map[schema.TableName]bool{},
 	}
 }
 
@@ -81,7 +84,15 @@ func (f *Filter) SetPendingCopies(pendingCopies []entry.PendingCopy, position pg
 }
 
 // GetIncompleteTable returns the first target with a change that neither the output nor the copy has, or the zero value.
-func (c *canceledCopies) GetIncompleteTable() schema.TableName { return c.incompleteTable }
+func (c *canceledCopies) GetIncompleteTable() schema.TableName {
+	if len(c.incompleteTables) == 0 {
+		return schema.TableName{}
+	}
+	return c.incompleteTables[0].Name
+}
+
+// ListAttachedTables returns the existing tables that were attached below a target whose copy is canceled.
+func (c *canceledCopies) ListAttachedTables() []pg.OID { return c.attachedOIDs }
 
 // ListIntersectedTables returns the targets of which the output has only the changes that all their versions select.
 func (c *canceledCopies) ListIntersectedTables() (oids []pg.OID) {
@@ -113,28 +124,69 @@ func (f *Filter) recordCanceledCopy(predecessor, target *Table) {
 		f.canceledByOID[oid] = canceledCopy{target: f.canceledByOID[oid].target, isAbsent: true}
 		return
 	}
+	change := new(*f.details.change)
+	for _, sourceOID := range listExistingOIDs(target, change) {
+		if predecessor.Table.OID != oid || predecessor.members[sourceOID].Table != nil {
+			continue
+		}
+		if f.attachedOIDs = append(f.attachedOIDs, sourceOID); slices.Contains(f.unwrittenOIDs, sourceOID) {
+			change.Created = append(slices.Clip(change.Created), sourceOID)
+		}
+	}
 	canceled := f.canceledByOID[predecessor.Table.OID]
 	canceled.isAbsent = canceled.isAbsent || f.isRequested[predecessor.Table.Name] // also under a new name
-	if canceled.isOutdated = canceled.isOutdated || !hasOnlyOtherRules(predecessor, target, f.details.change); !canceled.isOutdated {
+	if canceled.isOutdated = canceled.isOutdated || !hasOnlyOtherRules(f.omitRemovedSources(predecessor, target), target, change); !canceled.isOutdated {
 		canceled.target = intersectTargets(cmp.Or(canceled.target, predecessor), target)
 		canceled.storedLSN = cmp.Or(canceled.storedLSN, f.getHeader().LSN)
 	}
 	f.canceledByOID[oid] = canceled
-	if !canceled.isAbsent && !f.isRequested[target.Table.Name] && predecessor.Table.OID == oid && f.changesRowsByCopy(predecessor, target) &&
+	if !canceled.isAbsent && !f.isRequested[target.Table.Name] && predecessor.Table.OID == oid && f.changesRowsByCopy(predecessor, target, change) &&
 		!slices.ContainsFunc(target.GetSourceOIDs(), f.isInCopySlice) {
 		f.markIncomplete(target)
 	}
 }
 
 // changesRowsByCopy reports whether the open entry's change adds, alters or removes rows of a target for which it has no message.
-func (f *Filter) changesRowsByCopy(previous, target *Table) bool {
-	change := f.details.change
+func (f *Filter) changesRowsByCopy(previous, target *Table, change *schema.Change) bool {
 	hasUnknownRows := slices.ContainsFunc(listExistingOIDs(target, change), func(oid pg.OID) bool {
 		_, isRefilled := findRefill(change, oid)
 		return previous.members[oid].Table == nil || slices.Contains(change.Rewritten, oid) && !isRefilled
 	})
-	return hasUnknownRows || hasReattachedPartition(target, change) || !f.KeepsPartitions &&
-		slices.ContainsFunc(f.listRemovedPartitions(previous, target), func(removal schema.Removal) bool { return removal.Bound == nil && !removal.IsUnpublished })
+	return hasUnknownRows || hasReattachedPartition(target, change) || !f.KeepsPartitions && !f.losesLastPartition(previous, target) &&
+		slices.ContainsFunc(f.listRemovedPartitions(previous, target), isUnboundedRemoval)
+}
+
+func isUnboundedRemoval(removal schema.Removal) bool {
+	return removal.Bound == nil && !removal.IsUnpublished
+}
+
+// losesLastPartition reports whether the open entry empties a root whose copy is canceled.
+func (f *Filter) losesLastPartition(previous, target *Table) bool {
+	return len(target.Sources) == 0 && previous != nil && previous.IsFullyPublished && !f.KeepsPartitions && f.isCopyCanceled(target) &&
+		!f.canceledByOID[target.Table.OID].isAbsent
+}
+
+// completeLastRemovals makes removals select all rows if losesLastPartition holds. The root then needs none of its earlier changes.
+func (f *Filter) completeLastRemovals(previous, target *Table, removals []schema.Removal) {
+	if !slices.ContainsFunc(removals, isUnboundedRemoval) || !f.losesLastPartition(previous, target) {
+		return
+	}
+	removals[len(removals)-1].Bound = &schema.Bound{} // the guards of the other ones must still find their rows
+	f.incompleteTables = slices.DeleteFunc(f.incompleteTables, func(table *schema.Table) bool { return table.OID == target.Table.OID })
+}
+
+// omitRemovedSources returns previous without the partitions whose rows the open entry's message deletes by their bounds.
+func (f *Filter) omitRemovedSources(previous, target *Table) *Table {
+	if previous.Table.OID != target.Table.OID || f.KeepsPartitions {
+		return previous
+	}
+	isDeleted := map[pg.OID]bool{}
+	for _, removal := range f.listRemovedPartitions(previous, target) {
+		isDeleted[removal.OID] = removal.Bound != nil && !removal.IsUnpublished
+	}
+	remaining := *previous
+	remaining.Sources = slices.DeleteFunc(slices.Clone(previous.Sources), func(source Source) bool { return isDeleted[source.Table.OID] })
+	return &remaining
 }
 
 // hasOnlyOtherRules reports whether change leaves each row that both versions of a target select as the subscriber has it.
@@ -220,8 +272,9 @@ func (f *Filter) markIncomplete(target *Table) bool {
 		f.canceledByOID[oid] = canceled
 		f.discardRoutes()
 	}
-	if _, exists := f.copyState.Relations.Find(oid); exists || !target.IsFullyPublished {
-		f.incompleteTable = cmp.Or(f.incompleteTable, target.Table.Name)
+	if _, exists := f.copyState.Relations.Find(oid); (exists || !target.IsFullyPublished) &&
+		!slices.ContainsFunc(f.incompleteTables, func(table *schema.Table) bool { return table.OID == oid }) {
+		f.incompleteTables = append(f.incompleteTables, target.Table)
 	}
 	return true
 }

@@ -113,6 +113,7 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 		reason := cmp.Or(findCopyReason(previous, target, change), f.findWideningConflict(previous, target, change), f.findPendingRename(previous, target))
 		tableChange := f.describeTableChange(previous, target, reason != "")
 		f.markUnsentRows(tableChange.Removals)
+		f.completeLastRemovals(previous, target, tableChange.Removals)
 		if conflict := f.findOmissionConflict(target); conflict != "" && f.getEntryKind() != entry.Prepare {
 			dst = f.appendHold(dst, target.Table.Name, conflict)
 		}

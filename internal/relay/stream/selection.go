@@ -6,10 +6,12 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher"
 )
 
 // nameSet is a set of targets.
@@ -49,6 +51,9 @@ type selection struct {
 	incompleteTable   schema.TableName
 	departures        map[pg.OID]publication.Departure
 	intersectedTables []pg.OID
+	attachedOIDs      []pg.OID
+
+	unwrittenOIDs []pg.OID // those of attachedOIDs that have never had a row
 }
 
 // copyPlanner finds in the change log which tables a copy includes, and what their staged rows lack. It sends nothing.
@@ -71,6 +76,14 @@ func (p *copyPlanner) selectTargets(ctx context.Context, endLSN pg.LSN) (*select
 	if err = p.findExcluded(ctx, endLSN, selected); err != nil {
 		return nil, err
 	}
+	if selected.incompleteTable != (schema.TableName{}) && len(selected.attachedOIDs) > 0 {
+		if selected.unwrittenOIDs, err = p.listUnwrittenTables(ctx, selected.attachedOIDs); len(selected.unwrittenOIDs) > 0 {
+			err = p.findExcluded(ctx, endLSN, selected)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	excluded := selected.excluded
 	targets, err := publication.ResolveSlice(state, p.Publications)
 	targets = slices.DeleteFunc(targets, func(target publication.Table) bool { return excluded != nil && !excluded[target.Table.Name] })
@@ -82,6 +95,22 @@ func (p *copyPlanner) selectTargets(ctx context.Context, endLSN pg.LSN) (*select
 	}
 	selected.targets = targets
 	return selected, nil
+}
+
+func (p *copyPlanner) listUnwrittenTables(ctx context.Context, oids []pg.OID) ([]pg.OID, error) {
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	host, err := p.Relay.GetPrimary()
+	if err != nil {
+		return nil, p.classifyAccessError(err)
+	}
+	conn, err := host.Connect(ctx, sqlconn.Settings{"lock_timeout": "500ms"})
+	if err != nil {
+		return nil, p.classifyAccessError(err)
+	}
+	defer sqlconn.Close(conn)
+	oids, err = publisher.ListUnwrittenTables(ctx, conn, oids)
+	return oids, p.classifyCopyError(err)
 }
 
 // findExcluded sets the fields of selected that follow from the pending copies and the entries that a held stream skips. Those can require further
@@ -105,7 +134,7 @@ func (p *copyPlanner) findExcluded(ctx context.Context, endLSN pg.LSN, selected 
 			excluded[name] = true
 		}
 		selected.incompleteTable, selected.departures = filter.GetIncompleteTable(), filter.GetHeldDepartures()
-		selected.intersectedTables = filter.ListIntersectedTables()
+		selected.intersectedTables, selected.attachedOIDs = filter.ListIntersectedTables(), filter.ListAttachedTables()
 	}
 	return nil
 }
@@ -119,7 +148,7 @@ func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, sel
 	}
 	defer source.close()
 	filter := publication.NewFilter(p.Publications, p.viewState(source.reader.GetState()), selected.excluded.listNames())
-	filter.SetCopyState(selected.state)
+	filter.SetCopyState(selected.state, selected.unwrittenOIDs)
 	history := p.newDeliveryHistory(ctx, endLSN)
 	if err = filter.SetPendingCopies(p.PendingCopies, p.Position, history.readRetainedState); err != nil {
 		return nil, err
