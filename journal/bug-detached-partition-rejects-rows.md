@@ -9,6 +9,8 @@
 **Attempts.** Detaching it at once [made it return with former columns](bug-emptied-partition-rejects-rows.md). The conflict now names the partition, and
 its repair SQL detaches that and moves its rows to the default partition. The row still does not arrive by itself.
 The first version also offered that SQL for a constraint of the root, which it cannot help (`ranges/range_repair_keeps_duplicate_key`, from an independent test, by a model).
+A second trial of detaching it at once, after the later fixes for returning partitions, passed the script and failed the same three scripts of `cutover/`, one of them silently.
+Detaching it automatically at the conflict was not built, because it would miss the same column changes.
 
 **Cost.** One query at each such conflict.
 

@@ -34,6 +34,16 @@ The applier can itself ask for the omission, before an operator runs DDL that wo
 
 The same test found that DDL which itself adds or removes rows, such as `ATTACH PARTITION`, caused a stop only with a later row change (`removal/removed_root_lacks_attached_rows`).
 
+**Stops without a missing row,** from a review, by a model. These no longer stop:
+
+- A change that follows the removal of a partition by its bound.
+- A fully published root that loses its last partition, such as a hash root after a swap. That removal now deletes all its rows.
+- A repeated swap whose former table has the owner and all grants of the retired table with its new name. It is renamed, since no copy would fill the other.
+
+**Open.** A change still stops after a switch between a root and its leaves, a new column, a rewrite, or the attachment of a table that gets rows
+(`removal/change_before_removal_needs_canceled_copy`). So does a swap beside a retired table with other grants or a view (`removal/repeated_swap_stops_at_retired_table_with_grants`).
+No fix was built for those: the first needs the subscriber's layout or the omitted values, and the second a transfer of rows between the two tables.
+
 **Test.** `testbed/compat/testdata/canceled_copies.txt`, and the script.
 
-**Cost.** Removing a table whose copy cannot succeed, as under a refused filter, needs one `resync --table` if the table was written meanwhile. So does a repeated swap whose former table is written and unpublished before the copy, if a retired table with grants has its new name. A row outside the last filter stays as it was.
+**Cost.** Removing a table whose copy cannot succeed, as under a refused filter, needs one `resync --table` if the table was written meanwhile. So does a repeated swap whose former table is written and unpublished before the copy, if a retired table with other grants has its new name. A row outside the last filter stays as it was.

@@ -4,7 +4,7 @@
 #   is written. CONTROL=1 uses CREATE TABLE ... PARTITION OF.
 # Expected: the subscription continues, because the subscriber has all rows.
 # Actual: it is blocked with "the subscriber lacks its last changes" until resync --table.
-# Cause: changesRowsByCopy (publication/canceledcopy.go) takes each attached table to have rows.
+# Cause: changesRowsByCopy (publication/canceledcopy.go) took each attached table to have rows.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE day_1 PARTITION OF event FOR VALUES FROM (0) TO (10)" \

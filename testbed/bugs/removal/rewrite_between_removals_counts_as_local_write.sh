@@ -3,8 +3,7 @@
 # Trigger: in one backlog a retired table returns, is rewritten by ALTER COLUMN TYPE, leaves and returns again. CONTROL=1 omits the rewrite.
 # Expected: the table is copied.
 # Actual: the subscription is blocked with "it has rows that were written on the subscriber". The printed resync works.
-# Cause: by reading, the applier's own conversion writes the rows anew, and the second departure within the Copy entry does not
-#   keep the renewed retirement of renewRetirements (internal/apply/retirement.go) for the copy's guard. Not confirmed.
+# Cause: renewRetirements (internal/apply/retirement.go) missed the row versions of the applier's own conversion.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE TABLE item (id int PRIMARY KEY, amount int); CREATE TABLE other (id int PRIMARY KEY)" \

@@ -4,7 +4,7 @@
 #   publish_via_partition_root is turned off, on and off. CONTROL=1 turns it off once.
 # Expected: the root is created as a partitioned table, or the repair SQL resumes the subscription.
 # Actual: it is created as an inheritance parent. The subscription is blocked, and its repair SQL fails: cannot change inheritance of partitioned table.
-# Probable cause: the Copy entry creates the root as an ordinary table, although its last change in that entry describes a parent.
+# Cause: the Copy entry creates the root as an ordinary table, although its last change in that entry describes a parent.
 . "$(dirname "$0")/../lib.sh"
 set_root_option() { query_publisher "ALTER PUBLICATION p SET (publish_via_partition_root = $1)" || fail_setup "publish_via_partition_root = $1"; }
 is_current_or_blocked() { wait_for_subscriber 1 || has_state blocked; }
