@@ -53,6 +53,11 @@ const confinementSQL = `WITH RECURSIVE descendants AS (
 			(SELECT min(relowner) FROM owners o WHERE (SELECT bool_and(pg_has_role(relowner, o.relowner, 'USAGE')) FROM owners)),
 			(SELECT relowner FROM owners JOIN pg_class USING (relowner) WHERE oid = $1), 'pg_checkpoint'::regrole::oid) AS oid
 		WHERE EXISTS (TABLE owners)
+	), unusable_types AS (
+		SELECT DISTINCT coalesce((SELECT rngtypid FROM pg_range WHERE rngmultitypid = element_oid AND NOT has_type_privilege(rngtypid, 'USAGE')), element_oid)::regtype AS type
+		FROM pg_attribute JOIN pg_type t ON t.oid = atttypid,
+			LATERAL (SELECT CASE typsubscript WHEN 'array_subscript_handler'::regproc THEN typelem ELSE t.oid END) element (element_oid)
+		WHERE attrelid = $1 AND NOT has_type_privilege(t.oid, 'USAGE')
 	), chosen AS (
 		SELECT CASE WHEN NOT EXISTS (TABLE functions) AND NOT pg_has_role(oid, privilege) AND pg_has_role(unprivileged::oid, privilege)
 			THEN unprivileged::oid ELSE oid END AS oid, privilege
@@ -64,6 +69,7 @@ const confinementSQL = `WITH RECURSIVE descendants AS (
 				THEN format('GRANT %s TO %I', oid::regrole, current_user) || CASE WHEN pg_has_role(oid, 'MEMBER') THEN ' WITH SET TRUE' ELSE '' END END,
 			CASE WHEN NOT (has_database_privilege(oid, current_database(), 'TEMPORARY') AND has_database_privilege(current_database(), 'TEMPORARY'))
 				THEN format('GRANT TEMPORARY ON DATABASE %I TO %s, %I', current_database(), oid::regrole, current_user) END,
+			(SELECT string_agg(format('GRANT USAGE ON TYPE %s TO %I', type, current_user), '; ' ORDER BY type) FROM unusable_types),
 			CASE WHEN NOT has_parameter_privilege('session_replication_role', 'SET')
 					AND EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D' AND starts_with(evtevent, 'ddl_command'))
 				THEN format('GRANT SET ON PARAMETER session_replication_role TO %I', current_user) END) END,

@@ -100,6 +100,10 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := a.adoptSubscriber(ctx); err != nil {
 		return nil, errors.New(publisher.DecodeText(failure.DescribeError(err, options.Subscription.Name)))
 	}
+	// The first applier compares the files with this record, and reports any incomplete table.
+	if _, err := a.Store.ID.CheckTableFiles(ctx, a.Store.Conn); err != nil {
+		return nil, fmt.Errorf("record the files of the adopted tables; run the command again: %w", err)
+	}
 	pending, err := a.ListPending(ctx)
 	result := &Result{LSN: a.State.Position.LSN, PendingGIDs: a.resentGIDs, KeptSlotName: a.keptSlotName}
 	for _, transaction := range pending {

@@ -25,7 +25,8 @@ const (
 	publisherTimeout = 3 * time.Second
 	// unstoredLossTimeout is the time for which a wait outlasts a loss that can end without a resync. A relay reports
 	// its refusal of a wrong database until it has admitted the next applier, which may just have been started.
-	// Just after a resync, an applier without a position still reports the refusal of the former slot.
+	// Just after a resync, an applier without a position still reports the refusal of the former slot. The last
+	// report of a refused applier also remains after its exit.
 	unstoredLossTimeout = 5 * time.Second
 )
 
@@ -123,7 +124,7 @@ func (c *Collector) waitForPosition(ctx context.Context, lsn *pg.LSN, readPublis
 			return nil
 		}
 		view := pending.Subscription.view
-		mayResume := view.SlotStatus != nil && (view.LostReason != "" || view.Generation != 0 && view.ConfirmedLSN == 0) &&
+		mayResume := view.SlotStatus != nil && (view.LostReason != "" || view.Generation != 0) &&
 			!view.IsLossStored && time.Since(startTime) < unstoredLossTimeout
 		if pending.Subscription.State == protocol.StateLost && !mayResume || ctx.Err() != nil {
 			c.addSubscriberState(ctx, &pending.Subscription)

@@ -99,6 +99,7 @@ DECLARE
     successor oid;
     has_lost_rows boolean;
     restored_truncated_oids oid[];
+    restored_filled_oids oid[];
     locked_oids oid[];
 BEGIN
     PERFORM set_config('synchronous_commit', 'off', true);
@@ -135,6 +136,8 @@ BEGIN
         IF stored.table_oid <> stored.recorded_oid THEN
             IF stored.is_truncated AND NOT pair.is_accepted THEN
                 restored_truncated_oids := restored_truncated_oids || stored.table_oid::oid;
+            ELSIF stored.has_rows AND NOT pair.is_accepted THEN
+                restored_filled_oids := restored_filled_oids || stored.table_oid::oid;
             END IF;
             -- After a dump and restore, the former OIDs can identify other tables.
             DELETE FROM pgfanout.created_columns WHERE table_oid IN (stored.recorded_oid, stored.leaf_oid);
@@ -166,6 +169,12 @@ BEGIN
             RETURN QUERY SELECT stored.recorded_oid, convert_to(stored.namespace_name, 'UTF8'), convert_to(stored.table_name, 'UTF8'), cause;
         END IF;
     END LOOP;
+    -- has_rows can be outdated in a dump, so the statistics must show that the restore has loaded rows into an earlier file.
+    IF restored_filled_oids IS NOT NULL THEN
+        restored_truncated_oids := restored_truncated_oids || (SELECT array_agg(recorded_oid) FROM pgfanout.table_files
+            WHERE subscription_id = id AND CASE WHEN file_node <> leaf_oid AND pg_stat_get_tuples_inserted(leaf_oid) > pg_stat_get_tuples_deleted(leaf_oid)
+                AND recorded_oid = ANY (restored_filled_oids) THEN NOT pgfanout.probe_rows(leaf_oid) END);
+    END IF;
     IF restored_truncated_oids IS NOT NULL THEN
         UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND recorded_oid = ANY (restored_truncated_oids);
         RETURN QUERY SELECT * FROM pgfanout.check_table_files(id);
