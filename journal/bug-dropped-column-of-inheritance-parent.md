@@ -22,3 +22,8 @@ The applier links a child by `INHERIT`, so all its columns and constraints are l
 - The scenarios above found that a column's `NOT NULL` could not be dropped in a grandchild whose name precedes its parent's. The changes of parents now come first.
 - A test of returning tables, by a model, found that `ALTER COLUMN TYPE` failed, because the child's `NOT NULL` has another name than the parent's.
   It now gets the parent's name before the conversion.
+
+## Regression
+
+An independent test of tables, by a model, found that the applier panicked if a table entered the slice in the same message. Such a change had just begun to list
+dropped columns, and `DropsColumn` read its missing earlier version. `columns/entering_table_and_inherited_column_drop_crash_applier.sh` shows it.

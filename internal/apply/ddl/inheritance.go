@@ -128,7 +128,7 @@ func AlignNotNullNames(ctx context.Context, conn *pgx.Conn, subject Subject, lin
 
 // DropsColumn reports whether the publisher has dropped the named column in change.
 func DropsColumn(change *schema.TableChange, name string) bool {
-	if len(change.DroppedColumns) == 0 {
+	if change.Before == nil {
 		return false
 	}
 	if index := change.Before.Table.FindColumn(name); index >= 0 {
