@@ -208,6 +208,9 @@ func (w *copyWriter) applyKeyChange(message entry.Message) error {
 		return err
 	}
 	if sql := w.staged.GetKeyChangeSQL(index, table, change); sql != "" {
+		if guard := w.staged.FindTruncationGuard(index, table, change); guard != nil {
+			w.queueTableSQL(table, guard.GetSQL())
+		}
 		w.queueTableSQL(table, store.GetExecutionWithIdentitySQL(table.OID, sql))
 	}
 	if len(w.queued) < maxQueuedKeyChangeCount {

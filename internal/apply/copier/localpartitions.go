@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -155,4 +156,15 @@ func appendLeafCondition(conditions []string, leaf pg.OID, condition string) []s
 		return conditions
 	}
 	return append(conditions, fmt.Sprintf("t.tableoid = %d::pg_catalog.oid AND (%s)", leaf, condition))
+}
+
+// FindTruncationGuard returns the guard that must precede the result of GetKeyChangeSQL, or nil. GetInstallSQL no longer finds the rows that a TRUNCATE deletes.
+func (r *Result) FindTruncationGuard(index int, destination *target.Table, change entry.KeyChange) *Guard {
+	table := r.tables[index]
+	conditions := table.localPartitions.UnacceptedConditions
+	if !change.IsTruncation() || conditions == nil || r.replacesLeaves(table, destination) {
+		return nil
+	}
+	condition := fmt.Sprintf("EXISTS (SELECT FROM %s t WHERE (%s) AND %s)", destination.GetSQLName(), strings.Join(conditions, " OR "), change.Bound.FormatCondition("t."))
+	return &Guard{Condition: destination.ConfineCondition(condition), Failure: r.newLocalRowError(table, destination)}
 }

@@ -36,7 +36,7 @@ const (
 
 // AddChange adds the rows that change takes from table, unless its columns identify none or a limit is reached.
 func (r *ReleasedRows) AddChange(table *Table, change entry.KeyChange) {
-	isTruncation := change.Kind == entry.KeyDeleted && len(change.Columns) == 0
+	isTruncation := change.IsTruncation()
 	if r.size >= maxReleasedSize || len(change.Columns) == 0 && !isTruncation {
 		return
 	}

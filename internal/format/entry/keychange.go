@@ -35,6 +35,9 @@ type KeyChange struct {
 	Columns []KeyColumn
 }
 
+// IsTruncation reports whether the change deletes all rows within its Bound.
+func (c KeyChange) IsTruncation() bool { return c.Kind == KeyDeleted && len(c.Columns) == 0 }
+
 // KeyColumn has the values of one column of a KeyChange, as text.
 type KeyColumn struct{ Name, Old, New string }
 
