@@ -14,8 +14,10 @@ import (
 // the rows of a table that has left the slice, and of a transaction in doubt. So the log must have the verdict, and no
 // schema change after the position. Each request of the copy repeats this check, and the last one covers its snapshot.
 func (o *Options) ListCopyablePrepares(ctx context.Context) (lsns []pg.LSN, err error) {
-	if len(o.PreparesToResend) == 0 ||
-		slices.ContainsFunc(o.PendingCopies, func(pending entry.PendingCopy) bool { return pending.Table != schema.TableName{} }) ||
+	isForSchemaChange := func(pending entry.PendingCopy) bool {
+		return pending.Table != schema.TableName{} && !pending.IsRequested
+	}
+	if len(o.PreparesToResend) == 0 || slices.ContainsFunc(o.PendingCopies, isForSchemaChange) ||
 		slices.ContainsFunc(o.TablePositions, func(position protocol.TablePosition) bool { return position.DepartureLSN > o.PreparesToResend[0] }) {
 		return nil, nil
 	}
