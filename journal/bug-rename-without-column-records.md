@@ -23,8 +23,8 @@ A `resync` after a restore overwrote a subscriber-only column whose name the pub
 **Fix.** `adopt` now records its tables, and a session records the others before its first entry, from the relay's definitions at its position. It omits those with a later rename in the relay's log, which
 answers the objection above. A restored record still tells which of the publisher's columns the table had, so a `resync` checks the others for local values.
 
-**Open.** If that `resync` precedes any such session, and has skipped a rename, it adds a new column, and the former one stays for its views. A restore renumbers columns
-after a dropped one, and the records have no names, so any guess could overwrite a subscriber-only column. The variant `rename` of the last script shows it.
+If that `resync` precedes any such session and has skipped a rename, it stops while an object reads an unpublished column, until an operator renames the right one.
+A restore renumbers the columns after a dropped one, and the records have no names, so a guess could overwrite a subscriber-only column. A skipped exchange of names goes unnoticed.
 
 **Cost.** One query at the start of each session.
 

@@ -29,8 +29,14 @@ it streams, and restarts its session after delays that double from one second. A
 
 **Test.** `testbed/bugs/upgrade/applied_child_lacks_parent.sh`, with three variants.
 
-## Open: other changes that 0.2.0 has logged or prepared
+## Other changes that 0.2.0 has logged or prepared
 
 An independent test of the operator's commands, by a model, found that `NO INHERIT` in such a backlog is not followed, nor is a new child or a dropped partition that 0.2.0 has
-prepared (`upgrade/upgrade_omits_inheritance_change`). The result is that of 0.2.0 itself. No fix was built. A link that only the subscriber has may be its owner's,
-and a verdict runs no DDL, so the prepared cases would need a transaction of their own after it.
+prepared (`upgrade/upgrade_omits_inheritance_change`).
+
+**Fix** for the prepared cases. Such a verdict holds the stream for a copy of no table, which rolls the transaction back and delivers it as an ordinary one.
+
+**Cost.** A verdict that links or separates tables reads the schema at its PREPARE.
+
+**Open.** The backlog. Release 0.2.0 logs nothing for `NO INHERIT`, so the result equals a hierarchy that the subscriber's owner has built from independent tables.
+Removing the link, or reporting it in `verify`, would be wrong for that subscriber.

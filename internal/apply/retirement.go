@@ -174,6 +174,9 @@ func (e columnEditor) requireNoOverwrittenColumn(change *schema.TableChange, tab
 			return err
 		}
 	}
+	if err := e.requireNoRestoredRename(change, table, restoredNumbers); err != nil {
+		return err
+	}
 	for _, column := range columns {
 		if table.FindColumn(column.Name) == nil || slices.Contains(restoredNumbers, column.Number) {
 			continue

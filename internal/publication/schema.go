@@ -134,6 +134,9 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 			requireCopies = append(requireCopies, func(dst []byte) []byte { return f.requireCopyInMode(dst, target, reason, isSafe, mode) })
 		}
 	}
+	if dst, err = f.checkVersion2Prepare(dst, changes); err != nil {
+		return dst, err
+	}
 	if len(changes) > 0 {
 		dst = entry.AppendSchemaChange(f.startEntry(dst), changes)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
 
@@ -51,6 +52,39 @@ func (f *Filter) checkVerdict(dst []byte) ([]byte, error) {
 		dst = f.appendHold(dst, schema.TableName{}, "the slice at the commit of a transaction differs from that at its PREPARE")
 	}
 	return dst, nil
+}
+
+// checkVersion2Prepare holds the stream at a verdict whose changes link or separate tables, if its PREPARE is in a version 2 change log.
+// The subscriber has then prepared the transaction without that DDL.
+func (f *Filter) checkVersion2Prepare(dst []byte, changes []schema.TableChange) ([]byte, error) {
+	if f.getEntryKind() != entry.CommitPrepared || f.VisitStates == nil {
+		return dst, nil
+	}
+	var parentOIDs []pg.OID
+	for _, change := range changes {
+		if change.Parent != nil && len(change.Parent.FormerPartitions) > 0 {
+			parentOIDs = append(parentOIDs, change.GetTableOID())
+		}
+		for _, link := range change.Inheritance {
+			if link.State == schema.LinkAdded || link.State == schema.LinkRemoved {
+				parentOIDs = append(parentOIDs, link.ParentOID)
+			}
+		}
+	}
+	if len(parentOIDs) == 0 {
+		return dst, nil
+	}
+	isVersion2, prepareLSN := false, f.getHeader().PrepareLSN
+	_, err := f.VisitStates(prepareLSN, prepareLSN+1, func(state *schema.State) {
+		isVersion2 = isVersion2 || slices.ContainsFunc(parentOIDs, func(oid pg.OID) bool {
+			definition := state.Relations.Get(oid).Definition
+			return definition != nil && definition.IsVersion2
+		})
+	})
+	if isVersion2 {
+		dst = f.appendHold(dst, schema.TableName{}, "an earlier release has prepared a transaction without its changes of partitions and inheritance")
+	}
+	return dst, err
 }
 
 // isAlteredByEntry reports whether the open entry's change contains a table or one of its ancestors.

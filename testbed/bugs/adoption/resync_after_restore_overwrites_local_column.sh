@@ -21,6 +21,9 @@ start_applier
 has_settled() { wait_for_subscriber 1 || has_state blocked; }
 wait_until 30 has_settled || fail_setup "neither streaming nor blocked"
 print_status
+requests_rename() { [[ $(get_status_field error) = *"give that column the new name"* ]]; }
+has_passed_rename() { ! requests_rename && has_settled && ! requests_rename; }
+if requests_rename; then query_subscriber "ALTER TABLE t RENAME price TO amount"; wait_until 60 has_passed_rename || record_fault "the remedy fails: $(print_status)"; fi
 # The key pairing of a resync is correct here, so an operator confirms it.
 repair_sql=$(get_status_field failure.repair_sql)
 if [[ $repair_sql = *pairing_consents* ]]; then query_subscriber "$repair_sql"; wait_for_subscriber 15; fi
