@@ -67,11 +67,18 @@ func (e schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, erro
 	}
 	if isMissing(added) {
 		defaultText := text
-		if text != nil && len(*text) > maxDefaultSize {
+		if err = e.readCatalog(); err != nil {
+			return nil, err
+		}
+		lacksField := text != nil && e.catalog.LacksField(added) // the type would reject the default, so CheckColumnType reports the remedy
+		if text != nil && len(*text) > maxDefaultSize || lacksField {
 			defaultText = nil
 			hasValue = false
 		}
 		err = e.runRequired(func(g *ddl.Generator) { g.AddColumn(change, added, defaultText) })
+		if err == nil && lacksField {
+			err = target.CheckColumnType(e.sessionContext, e.store.Conn, after, after.FindColumn(added.Name))
+		}
 		if err == nil && !hasValue && table.MayBePublished { // the UPDATE may need a replica identity
 			hasValue = true
 			err = e.executeWrite(table, "UPDATE "+table.GetSQLName()+" SET "+pg.QuoteIdentifier(added.Name)+" = "+pg.QuoteLiteral(*text))

@@ -109,7 +109,28 @@ func (b *tableBinder) prepareResync() error {
 	if err = b.unbindReassignedTypes(); err != nil {
 		return err
 	}
+	if err = b.saveReusedTables(bound); err != nil {
+		return err
+	}
 	return b.detachPublishedPartitions()
+}
+
+// saveReusedTables saves the rows of the retired tables whose names now belong to other tables of the publisher.
+func (b *tableBinder) saveReusedTables(bound []*store.BoundTable) error {
+	for _, recorded := range bound {
+		change := b.copied[recorded.TableName]
+		if change == nil || recorded.State != store.ObjectRetired || recorded.PublisherOID == change.GetTableOID() {
+			continue
+		}
+		tables, err := b.readTables(recorded.TableName)
+		if table := tables[recorded.TableName]; table != nil {
+			err = tableNamer{b.selectChanges(change)}.saveRetiredRows(table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // unbindReassignedTypes discards the recorded OID of a type if a column has a type of the same name on the publisher, with

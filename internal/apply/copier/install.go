@@ -214,12 +214,13 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 // getPairingCheckSQL returns the statement that fails if equal keys may not pair the stored rows with rows, or "".
 func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Table, rows string) string {
 	history := table.history
+	hasLocalColumns := slices.ContainsFunc(history.LocalColumns, func(name string) bool { return table.source.FindColumn(name) < 0 })
 	generator := target.NewCopyGenerator(destination).WithDefaults(history.DefaultColumns, history.DefaultValues)
 	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), destination); {
-	case r.policy.IsInitial && history.IsReplicated && history.HasLocalColumns && !history.HasPairingConsent:
+	case r.policy.IsInitial && history.IsReplicated && hasLocalColumns && !history.HasPairingConsent:
 		return generator.GetResyncCheckSQL(rows, r.policy.StoreID.GetPairingConsentSQL())
 	case r.policy.IsRequested(table.source.Name):
-	case (history.IsRetired || table.isRecreated) && history.HasLocalColumns && !table.isSuccessor:
+	case (history.IsRetired || table.isRecreated) && hasLocalColumns && !table.isSuccessor:
 		return generator.GetReturnCheckSQL()
 	case table.isSuccessor:
 		saved := table.departure.SavedColumns
@@ -227,7 +228,7 @@ func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Tabl
 	case history.IsRetired:
 		unlisted := table.listNewlyUnlistedColumns()
 		return strings.Trim(generator.WithoutColumns(unlisted).GetSuccessionCheckSQL(rows)+";"+generator.GetMovedKeyCheckSQL(rows, parseDefinition(table.plan), unlisted), ";")
-	case r.tracksKeys && history.HasLocalColumns && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
+	case r.tracksKeys && hasLocalColumns && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
 		return generator.GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
 	}
 	return ""

@@ -263,6 +263,10 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	if err != nil {
 		return err
 	}
+	// The Copy entry reconciles an unmapped table, and so gives a retired column another name.
+	if l.Policy.IsInitial && slices.ContainsFunc(history.RetiredColumns, func(name string) bool { return source.FindColumn(name) >= 0 }) {
+		table.setDestination(nil)
+	}
 	if table.isSuccessorOf(history) && table.trackedColumns == nil { // a table with other columns may take the name
 		table.trackedColumns = target.ListTrackedColumns(source, parseDefinition(plan), nil)
 	}

@@ -116,10 +116,10 @@ func (c Conversion) getLosslessUsing(change *schema.TableChange) (using string, 
 // getIntervalResolution returns a number that is larger for a modifier that retains smaller units.
 func getIntervalResolution(modifier int32) int {
 	const maxSecondPrecision = 6
-	if modifier>>16&intervalSecond != 0 {
+	if modifier>>16&schema.IntervalSecond != 0 {
 		return min(int(uint16(modifier)), maxSecondPrecision)
 	}
-	return -1 - slices.IndexFunc([]int32{intervalMinute, intervalHour, intervalDay, intervalMonth, intervalYear}, func(field int32) bool { return modifier>>16&field != 0 })
+	return -1 - slices.IndexFunc([]int32{schema.IntervalMinute, schema.IntervalHour, schema.IntervalDay, schema.IntervalMonth, schema.IntervalYear}, func(field int32) bool { return modifier>>16&field != 0 })
 }
 
 // FormatType returns the new type as SQL.

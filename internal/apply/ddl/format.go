@@ -1,87 +1,12 @@
 package ddl
 
 import (
-	"cmp"
-	"fmt"
-
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
 
-// standardTypeNames holds the usual spelling of the types that SQL names otherwise than pg_type.
-var standardTypeNames = map[string]string{
-	"bool": "boolean", "int2": "smallint", "int4": "integer", "int8": "bigint", "float4": "real", "float8": "double precision",
-	"char": `"char"`, "bit": `"bit"`,
-}
-
-// The bits of an interval's type modifier that select its fields.
-const (
-	intervalMonth  = 1 << 1
-	intervalYear   = 1 << 2
-	intervalDay    = 1 << 3
-	intervalHour   = 1 << 10
-	intervalMinute = 1 << 11
-	intervalSecond = 1 << 12
-
-	intervalFullPrecision = 0xFFFF
-)
-
-var intervalFields = map[int32]string{
-	intervalYear: " year", intervalMonth: " month", intervalDay: " day", intervalHour: " hour", intervalMinute: " minute", intervalSecond: " second",
-	intervalYear | intervalMonth:                                 " year to month",
-	intervalDay | intervalHour:                                   " day to hour",
-	intervalDay | intervalHour | intervalMinute:                  " day to minute",
-	intervalDay | intervalHour | intervalMinute | intervalSecond: " day to second",
-	intervalHour | intervalMinute:                                " hour to minute",
-	intervalHour | intervalMinute | intervalSecond:               " hour to second",
-	intervalMinute | intervalSecond:                              " minute to second",
-}
-
-// geometryKinds holds the names of the geometry types of PostGIS, by their number.
-var geometryKinds = []string{
-	"Geometry", "Point", "LineString", "Polygon", "MultiPoint", "MultiLineString", "MultiPolygon", "GeometryCollection",
-	"CircularString", "CompoundCurve", "CurvePolygon", "MultiCurve", "MultiSurface", "PolyhedralSurface", "Triangle", "Tin",
-}
-
-// FormatType returns a type with its modifier as SQL, for a search_path that starts with pg_catalog.
-func FormatType(t *schema.Type, modifier int32) string {
-	if t.Kind == schema.KindArray {
-		return FormatType(t.Element, modifier) + "[]"
-	}
-	name := t.GetName().Quote()
-	if t.OID < pg.FirstNormalOID && t.Namespace == "pg_catalog" {
-		name = cmp.Or(standardTypeNames[t.Name], t.Name)
-	}
-	if modifier < 0 {
-		return name
-	}
-	return name + formatModifier(t.Name, modifier)
-}
-
-// formatModifier returns "" for an unknown type, which then has no limit.
-func formatModifier(typeName string, modifier int32) string {
-	switch typeName {
-	case "varchar", "bpchar":
-		return fmt.Sprintf("(%d)", modifier-pg.TypeModifierOffset)
-	case "numeric":
-		const scaleBitCount = 11 // signed
-		packed := modifier - pg.TypeModifierOffset
-		return fmt.Sprintf("(%d,%d)", packed>>16, packed<<(32-scaleBitCount)>>(32-scaleBitCount))
-	case "interval":
-		if precision := modifier & 0xFFFF; precision != intervalFullPrecision {
-			return fmt.Sprintf("%s(%d)", intervalFields[modifier>>16], precision)
-		}
-		return intervalFields[modifier>>16]
-	case "bit", "varbit", "time", "timetz", "timestamp", "timestamptz", "vector", "halfvec", "sparsevec":
-		return fmt.Sprintf("(%d)", modifier)
-	case "geometry", "geography":
-		// From the lowest bit: M, Z, six bits of kind, and the SRID.
-		if kind := int(modifier >> 2 & 0x3F); kind < len(geometryKinds) {
-			return fmt.Sprintf("(%s%s,%d)", geometryKinds[kind], []string{"", "M", "Z", "ZM"}[modifier&3], modifier>>8&0xFFFFF)
-		}
-	}
-	return ""
-}
+// FormatType is schema.FormatType.
+func FormatType(t *schema.Type, modifier int32) string { return schema.FormatType(t, modifier) }
 
 func formatColumn(column schema.Column) string {
 	return pg.QuoteIdentifier(column.Name) + " " + FormatType(column.Type, column.TypeModifier)

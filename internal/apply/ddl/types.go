@@ -110,17 +110,55 @@ func (g *Generator) renameFields(change *schema.TableChange, before, after *sche
 	if existing == nil || existing.Kind != schema.KindComposite {
 		return
 	}
+	renameField := func(from, to string) {
+		g.alterComposite(existing, "RENAME ATTRIBUTE "+pg.QuoteIdentifier(from)+" TO "+pg.QuoteIdentifier(to))
+		existing.Fields[slices.Index(existing.Fields, from)] = to
+		g.TypesWithRenamedFields = append(g.TypesWithRenamedFields, existing)
+	}
+	if moves := existing.listFieldMoves(before, after, renameField); moves != nil {
+		if formerNames := slices.Clone(existing.Fields); g.mayAlterType(change, after) {
+			performMoves(moves, func(name string) bool { return slices.Contains(formerNames, name) })
+		}
+		return
+	}
 	for index, field := range after.Fields[:min(len(before.Fields), len(after.Fields))] {
 		position := slices.Index(existing.Fields, before.Fields[index].Name)
 		if before == after {
 			position = slices.Index(existing.Fields, existing.findFormerField(after, index))
 		}
 		if field.Type != nil && position >= 0 && !slices.Contains(existing.Fields, field.Name) && g.mayAlterType(change, after) {
-			g.alterComposite(existing, "RENAME ATTRIBUTE "+pg.QuoteIdentifier(existing.Fields[position])+" TO "+pg.QuoteIdentifier(field.Name))
-			existing.Fields[position] = field.Name
-			g.TypesWithRenamedFields = append(g.TypesWithRenamedFields, existing)
+			renameField(existing.Fields[position], field.Name)
 		}
 	}
+}
+
+// listFieldMoves returns the renames from before to after, which may exchange names, if t has the remaining fields under
+// their former names and in their order. If before equals after, those names are the recorded ones.
+func (t *Type) listFieldMoves(before, after *schema.Type, rename func(from, to string)) (moves []move[string]) {
+	formerNames := t.getSourceNames(after)
+	if before != after {
+		formerNames = nil
+		for _, field := range before.Fields {
+			formerNames = append(formerNames, field.Name)
+		}
+	}
+	var expectedNames, newNames []string
+	for index, field := range after.Fields[:min(len(formerNames), len(after.Fields))] {
+		if field.Type == nil {
+			continue
+		}
+		expectedNames, newNames = append(expectedNames, formerNames[index]), append(newNames, field.Name)
+		if formerNames[index] != field.Name {
+			moves = append(moves, move[string]{from: formerNames[index], to: field.Name, temporary: getTemporaryName(int16(index)), rename: rename})
+		}
+	}
+	isUnrelated := func(name string) bool {
+		return !slices.Contains(expectedNames, name) && !slices.Contains(newNames, name)
+	}
+	if !slices.Equal(slices.DeleteFunc(slices.Clone(t.Fields), isUnrelated), expectedNames) {
+		return nil
+	}
+	return moves
 }
 
 // alterFields adds the new fields of composite types, and with FollowsAll drops the dropped ones.
@@ -180,6 +218,14 @@ func (c *Catalog) listMissedFields(t *schema.Type) []schema.Field {
 		return nil
 	}
 	return fields[count:]
+}
+
+// LacksField reports whether a composite type of column has fewer fields on the subscriber, and no statement will add the others.
+func (c *Catalog) LacksField(column schema.Column) bool {
+	return slices.ContainsFunc(listColumnTypes(column), func(t *schema.Type) bool {
+		existing := c.Types[t.GetName()]
+		return existing != nil && existing.Kind == schema.KindComposite && len(existing.Fields) < len(listFields(t)) && c.listMissedFields(t) == nil
+	})
 }
 
 // listColumnsWithMissedFields returns the existing columns of a table that enters the slice whose types have listMissedFields.

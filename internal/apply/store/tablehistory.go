@@ -22,9 +22,10 @@ type TableHistory struct {
 	HasChildren      bool // by inheritance
 	// UserRowCondition is the WHERE clause that excludes the rows which an extension has inserted, if any.
 	UserRowCondition  string
-	PublisherOID      pg.OID // of the table from which the rows came, or 0
-	HasLocalColumns   bool   // the subscription has neither created them, nor written them directly or through an ancestor
-	HasPairingConsent bool   // see GetPairingConsentSQL
+	PublisherOID      pg.OID   // of the table from which the rows came, or 0
+	LocalColumns      []string // the subscription has neither created them, nor written them directly or through an ancestor
+	HasPairingConsent bool     // see GetPairingConsentSQL
+	RetiredColumns    []string // those that the publisher has dropped
 	// DefaultColumns lists the columns whose default is a constant of a built-in type, and DefaultValues those constants as SQL.
 	DefaultColumns, DefaultValues []string
 }
@@ -44,13 +45,16 @@ var tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
 	EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent AND relkind = 'r' WHERE inhparent = $2),
 	coalesce((SELECT min(extcondition[array_position(extconfig, $2)]) FROM pg_extension), ''),
 	coalesce((pgfanout.get_ownership($1, $2)).publisher_oid, 0),
-	EXISTS (SELECT FROM pg_attribute WHERE attrelid = $2 AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+	ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = $2 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attname::text <> ALL (retired_names)
 		AND attnum <> ALL (ARRAY(SELECT attnum FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND table_oid = $2 AND recorded_oid = $2
 			UNION ALL SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $2))
 		AND attname <> ALL (ARRAY(SELECT a.attname FROM pgfanout.replicated_columns r JOIN pg_attribute a ON (a.attrelid, a.attnum) = (recorded_oid, r.attnum)
 			WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2))) AND recorded_oid = table_oid))),
-	EXISTS (SELECT FROM pgfanout.pairing_consents WHERE subscription_id = $1), defaults.*
+	EXISTS (SELECT FROM pgfanout.pairing_consents WHERE subscription_id = $1), retired_names, defaults.*
 FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state,
+	(SELECT ARRAY(WITH RECURSIVE ancestors (ancestor) AS (SELECT $2::oid UNION SELECT unnest(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = ancestor)) FROM ancestors)
+		SELECT unnest(ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = table_oid AND attnum = f.attnum))
+		FROM pgfanout.former_columns f WHERE table_oid = ANY (ARRAY(TABLE ancestors)) AND is_dropped) OFFSET 0) retired (retired_names),
 	(SELECT array_agg((SELECT attname::text FROM pg_attribute WHERE attrelid = $2 AND attnum = adnum)), array_agg(` + sqlconn.FormatUnicodeEscapes("pg_get_expr(adbin, 0)") + `)
 		FROM pg_attrdef WHERE adrelid = $2 AND adbin ~ '^(\{FUNCEXPR [^{]*:funcformat 2 [^{]*|\{RELABELTYPE :arg )*\{CONST :consttype \d{1,4} ') defaults`
 

@@ -102,7 +102,11 @@ func (t tableBuilder) mapColumns(rows []columnRow, indexes ...indexRow) error {
 		rows[index].mayIdentifyRows = source.IsKey || isLocalKey || t.Source.Identity != schema.IdentityKey && len(rows) > len(t.Source.Columns)
 		column, err := mapColumn(&source, &rows[index])
 		if err != nil {
-			return t.newSchemaError("it %v", err).WithColumn(source.Name)
+			var repair fieldRepair
+			if !rows[index].IsGenerated {
+				repair = planFieldRepair(source.Type, rows[index].columnType)
+			}
+			return t.newSchemaError("it %v%s", err, repair.describeRisk()).WithColumn(source.Name).WithRepairSQL(repair.formatSQL())
 		}
 		t.Columns = append(t.Columns, column)
 		t.canCopy = t.canCopy && !column.isText

@@ -21,6 +21,7 @@ type typeNode struct {
 	Kind            schema.TypeKind
 	// HasOperatorClass reports a default B-tree operator class that has the type's schema and is named after it.
 	HasOperatorClass bool
+	IsRowType        bool // of a table or a view
 	// The parts of a composite type are its fields. Any other type has at most one, as schema.Type.Element.
 	PartOIDs      []pg.OID
 	PartNames     []string
@@ -44,6 +45,7 @@ SELECT t.oid, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = t.t
   pg_catalog.ascii(CASE WHEN is_array THEN 'a' ELSE t.typtype::text END),
   (SELECT count(*) > 0 FROM pg_catalog.pg_opclass WHERE opcmethod = ` + btreeOID + ` AND opcintype = t.oid AND opcdefault AND opcnamespace = t.typnamespace
     AND opcname = (t.typname || '_ops')::name),
+  (SELECT relkind <> 'c' FROM pg_catalog.pg_class WHERE oid = t.typrelid) IS TRUE,
   oids, names, modifiers, ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum WHERE enumtypid = t.oid)
 FROM pg_catalog.pg_type t, LATERAL (SELECT t.typinput = 'pg_catalog.array_in'::regproc) kind(is_array), LATERAL (
   SELECT array_agg(part ORDER BY number), array_agg(name ORDER BY number), array_agg(modifier ORDER BY number) FROM (

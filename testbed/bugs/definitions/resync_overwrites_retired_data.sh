@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# Promise: D2 (dropped tables and columns keep their data, as NAME_retired_N or NAME_dropped_N once the name is reused), D13 (a new column
+#   never reuses a retired one).
+# Trigger: the applier has retired a dropped table, or with VARIANT=column a dropped column. The publisher uses the name again while the applier is
+#   stopped, and the operator runs `resync`, as after a lost slot. CONTROL=1 lets the applier receive the DDL before the resync.
+# Effect: the copy silently deletes the retired rows or values, which exist nowhere else. A subscriber-only column of that name would stop it.
+# Cause: the copy of all tables matches by name, although the subscriber's records show a retired object with another OID or attnum of the publisher.
+. "$(dirname "$0")/../lib.sh"
+start_servers
+query_publisher "CREATE TABLE t (id int PRIMARY KEY, note text)" "INSERT INTO t VALUES (1, 'former_value')" "CREATE PUBLICATION p FOR TABLES IN SCHEMA public"
+if [ "${VARIANT:-}" = column ]; then
+  removal_sql="ALTER TABLE t DROP note" reuse_sql="ALTER TABLE t ADD note text"
+else
+  removal_sql="DROP TABLE t" reuse_sql="CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (2, 'new')"
+fi
+start_replication
+query_publisher "$removal_sql"
+wait_for_subscriber 30 || fail_setup "$removal_sql"
+is_control || stop_applier
+query_publisher "$reuse_sql"
+if is_control; then wait_for_subscriber 30 || fail_setup "$reuse_sql"; stop_applier; fi
+"$PGFANOUT" resync s || fail_setup "resync"
+start_applier
+wait_for_subscriber 30 || print_status
+"$PG_BIN/pg_dump" -n public "$(format_dsn "$SUBSCRIBER_PORT")" >result.sql || fail_setup "pg_dump"
+grep -q former_value result.sql || record_fault "the subscriber no longer has the retired value"
+exit_with_result
