@@ -13,9 +13,17 @@ which numbers are dropped instead of unlisted, and sends the `NOT NULL` columns 
 A conversion runs only if it preserves the stored values. It, and a drop under `"all"`, are omitted if a view or a privilege prevents them; requiring them would stop tables
 whose rows fit. Nothing is dropped from a tree that the subscriber has written, or altered in a parent that the table has left.
 
+A column that cannot receive the new type at all is converted without its values, like one that the applier has created.
+
 **Faults of the first version.** A rewritten partition below a retired root counted as written by the subscriber. Inspecting the tree for each leaf was quadratic.
 
 **Rejected.** Exempting a dropped column from the check of unpublished values under `"additive"`. They exist nowhere else and could pass to reused keys, so a changed row still needs `resync --table`.
+
+**Open**, each with a script in `definitions`, and each a visible stop:
+
+- `returning_table_stops_at_incompatible_type`, below an unpublished parent, whose other partitions have no new values, and for a former type that rejects only some values. Emptying the latter would disturb tables whose rows fit.
+- `returning_leaf_stops_after_rename_in_root`. A leaf's column numbers need not be those of its root, and a guess could overwrite retired values. No fix was tried.
+- `returning_leaf_stops_after_restore`. A restore replaces every `xmin`, the only proof that the subscriber has not written the table. No fix was tried.
 
 **Test.** `returning_columns.txt`, `ranges/returning_root_stops_at_dropped_column` and `ranges/returning_table_gets_extra_column`.
 

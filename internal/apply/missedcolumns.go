@@ -6,8 +6,10 @@ import (
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -107,7 +109,31 @@ func (e columnEditor) followMissedChange(change *missedChange, trees map[pg.OID]
 			err = e.runRequired(func(g *ddl.Generator) { step(g, missed) })
 		}
 	}
-	return err
+	if err != nil || tree.isWritten {
+		return err
+	}
+	return e.claimUnconvertedColumns(missed)
+}
+
+// claimUnconvertedColumns records the columns that still have a former type, and cannot receive the new values, as created by the
+// applier. The table's own change then converts them without their values. Nothing would convert an unpublished parent too.
+func (e columnEditor) claimUnconvertedColumns(missed *schema.TableChange) error {
+	table, err := e.readTable(missed)
+	publishedAncestors := slices.DeleteFunc(e.schema.listAncestors(missed.GetTableOID()), func(parent *parentTable) bool { return !parent.change.Parent.IsPublished })
+	if err != nil || table.IsPartition && len(publishedAncestors) < len(table.Ancestors) {
+		return err
+	}
+	after := missed.After.Table
+	for _, conversion := range e.catalog.ListMissedConversions(missed) {
+		err = target.CheckColumnType(e.sessionContext, e.store.Conn, after, after.FindColumn(conversion.After.Name))
+		if failure.HasCode(err, failure.CodeSubscriberSchema) {
+			err = e.store.AddCreatedColumns(e.sessionContext, table.OID, conversion.Column.Number-1, conversion.Column.Number)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // selectUnsharedColumns removes from missed the columns that a former parent shares, or another table of the slice, whose own changes maintain them.
@@ -127,7 +153,8 @@ func (e columnEditor) selectUnsharedColumns(missed *missedChange, table *ddl.Tab
 	return selected, err
 }
 
-// relaxFormerRootColumns drops NOT NULL from the unpublished columns that a returning partition has received through its root.
+// relaxFormerRootColumns drops NOT NULL from the unpublished columns that a returning partition has received, also through its root.
+// It precedes the detachment of the partition, so that the root loses the constraint too.
 func (e columnEditor) relaxFormerRootColumns(change *schema.TableChange, table *ddl.Table) error {
 	var names []string
 	for _, column := range table.ListKeptColumns(change) {
@@ -136,9 +163,15 @@ func (e columnEditor) relaxFormerRootColumns(change *schema.TableChange, table *
 		}
 		if isReplicated, err := e.isReplicatedThroughRoot(table, column); err != nil {
 			return err
-		} else if isReplicated {
+		} else if isReplicated || table.IsColumnReplicated(column) {
 			names = append(names, column.Name)
 		}
+	}
+	if names == nil {
+		return nil
+	}
+	if hasSameAncestors, err := tableClaimer(e).hasPublisherAncestors(change, table); !hasSameAncestors {
+		return err
 	}
 	return e.runOptional(func(g *ddl.Generator) { g.DropMissedNotNull(table, names) })
 }

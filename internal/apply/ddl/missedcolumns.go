@@ -11,8 +11,9 @@ import (
 // Its copy follows, and replaces the values of all published columns.
 
 const (
-	classDataException = "22"
-	stateRaised        = "P0001"
+	classDataException   = "22"
+	stateNotPrerequisite = "55000"
+	stateRaised          = "P0001"
 )
 
 // HasMissedColumnChange reports whether change drops, renames or converts a column.
@@ -90,7 +91,9 @@ func (g *Generator) ConvertMissedColumns(change *schema.TableChange) {
 	for index := range g.Statements {
 		if statement := &g.Statements[index]; statement.IsConversion {
 			statement.IsConversion = false // no dependent object is dropped for it
-			statement.IgnoredStates = []string{classAccessRuleViolation, classDataException, classIntegrityViolation, stateDependentObjects, stateNotSupported, stateRaised}
+			statement.IgnoredStates = []string{
+				classAccessRuleViolation, classDataException, classIntegrityViolation, stateDependentObjects, stateNotSupported, stateNotPrerequisite, stateRaised,
+			}
 		}
 	}
 }

@@ -70,9 +70,6 @@ func (t *Type) listActiveFields(source *schema.Type) []string {
 
 // hasMissedFieldRename reports whether the counterpart of source has a field under its former name.
 func (c *Catalog) hasMissedFieldRename(source *schema.Type) bool {
-	if existing := c.FindOwnedType(source); existing != nil && existing.listFieldMoves(source, source, nil) != nil {
-		return true
-	}
 	for index, field := range source.Fields {
 		if existing := c.FindOwnedType(source); existing != nil && field.Type != nil && existing.findFormerField(source, index) != "" {
 			return true

@@ -28,7 +28,7 @@ func (c *Catalog) IsReadyForCopy(change *schema.TableChange) bool {
 	}
 	table := c.Tables[change.After.Table.Name]
 	isTypeOutdated := func(t *schema.Type) bool {
-		return c.bindings[t.OID] != c.Types[t.GetName()] || len(c.listMissingLabels(change.After, nil, t)) > 0 || c.hasMissedFieldRename(t)
+		return c.bindings[t.OID] != c.Types[t.GetName()] || len(c.listMissingLabels(change.After, nil, t)) > 0 || c.hasMissedFieldRename(t) || c.hasMissedFieldMoves(t)
 	}
 	if slices.ContainsFunc(listUserTypes(change.After.Table), isTypeOutdated) || len(c.ListConversions(change)) > 0 || c.listColumnsWithMissedFields(change) != nil ||
 		slices.ContainsFunc(change.After.Table.Columns, func(column schema.Column) bool { return table.LacksColumn(change, column) }) {

@@ -132,6 +132,11 @@ func (g *Generator) renameFields(change *schema.TableChange, before, after *sche
 	}
 }
 
+func (c *Catalog) hasMissedFieldMoves(source *schema.Type) bool {
+	existing := c.FindOwnedType(source)
+	return existing != nil && existing.listFieldMoves(source, source, nil) != nil
+}
+
 // listFieldMoves returns the renames from before to after, which may exchange names, if t has the remaining fields under
 // their former names and in their order. If before equals after, those names are the recorded ones.
 func (t *Type) listFieldMoves(before, after *schema.Type, rename func(from, to string)) (moves []move[string]) {
