@@ -101,6 +101,7 @@ DECLARE
     restored_truncated_oids oid[];
     restored_filled_oids oid[];
     locked_oids oid[];
+    former_oids oid[];
 BEGIN
     PERFORM set_config('synchronous_commit', 'off', true);
     -- An accepted table that has replaced a replicated one is replicated too.
@@ -114,6 +115,19 @@ BEGIN
     END LOOP;
     UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND is_unlogged AND NOT is_truncated
         AND (id, 'unlogged table') NOT IN (TABLE pgfanout.unlogged_markers);
+    former_oids := ARRAY(SELECT unnest(ARRAY[recorded_oid, leaf_oid]) FROM pgfanout.table_files WHERE subscription_id = id AND table_oid <> recorded_oid);
+    IF former_oids <> '{}' THEN
+        -- After a dump and restore, the former OIDs can identify other tables.
+        DELETE FROM pgfanout.created_columns WHERE table_oid = ANY (former_oids);
+        DELETE FROM pgfanout.former_columns WHERE table_oid = ANY (former_oids);
+        -- A restored table that no longer exists is compared like any other dropped one.
+        UPDATE pgfanout.table_files f SET recorded_oid = table_oid WHERE subscription_id = id AND NOT EXISTS (SELECT FROM pg_class WHERE oid = f.table_oid)
+            AND NOT EXISTS (SELECT FROM pgfanout.table_files WHERE subscription_id = id AND recorded_oid = f.table_oid);
+        -- A dump has no names of the leaves, so only their number can show that one with rows is missing.
+        UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND table_oid = ANY (ARRAY(
+            SELECT table_oid FROM pgfanout.table_files WHERE subscription_id = id AND table_oid <> recorded_oid AND leaf_oid <> recorded_oid AND has_rows
+            EXCEPT ALL SELECT table_oid FROM pgfanout.list_table_files(id) WHERE leaf_oid <> recorded_oid));
+    END IF;
     -- One snapshot shows an applier's DDL together with its row in accepted_tables.
     FOR pair IN WITH accepted AS (DELETE FROM pgfanout.accepted_tables
             WHERE table_oid IN (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = id) RETURNING table_oid),
@@ -139,9 +153,6 @@ BEGIN
             ELSIF stored.has_rows AND NOT pair.is_accepted THEN
                 restored_filled_oids := restored_filled_oids || stored.table_oid::oid;
             END IF;
-            -- After a dump and restore, the former OIDs can identify other tables.
-            DELETE FROM pgfanout.created_columns WHERE table_oid IN (stored.recorded_oid, stored.leaf_oid);
-            DELETE FROM pgfanout.former_columns WHERE table_oid IN (stored.recorded_oid, stored.leaf_oid);
         ELSIF stored.table_oid = stored.recorded_oid AND NOT pair.is_accepted THEN
             successor := (SELECT oid FROM pg_class WHERE relname = stored.table_name
                 AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = stored.namespace_name));
