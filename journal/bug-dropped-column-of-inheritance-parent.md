@@ -27,3 +27,5 @@ The applier links a child by `INHERIT`, so all its columns and constraints are l
 
 An independent test of tables, by a model, found that the applier panicked if a table entered the slice in the same message. Such a change had just begun to list
 dropped columns, and `DropsColumn` read its missing earlier version. `columns/entering_table_and_inherited_column_drop_crash_applier.sh` shows it.
+
+The same test found that a child kept a dropped `CHECK` once that had become local (`columns/child_keeps_dropped_check_after_suspended_link.sh`). It is now dropped at each level.

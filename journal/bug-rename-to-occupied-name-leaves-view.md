@@ -6,8 +6,14 @@
 
 **Cause.** A copy replaces such a rename, and nothing checked the readers of what stays behind.
 
-**Fix.** If there are any, the subscription stops, and the repair SQL renames the subscriber's own column or label. The rename then follows.
+**Fix** for a column. If there are any, the subscription stops, and the repair SQL renames the subscriber's own column. The rename then follows.
 
-**Cost.** The catalog does not show which label a view or policy uses, so any constant of the type causes that stop. A label in another object, such as a default, does not.
+**Regression.** An independent test of restores, by a model, ran a rename and a new column of the former name on a restored subscriber first. The repair SQL then
+moved the replicated values away (`column_repair_after_restore_loses_values`). A table without records now requests its copy before it stops, so the copy follows the remedy.
 
-**Test.** `testbed/bugs/clients/rename_to_existing_*.sh`, and two scenarios of `unrecorded_columns.txt` that run the repair SQL.
+**Failed attempt** for a label (228ab895), which remains open. The same stop was undone, because a label has no record: if the operator had renamed it and added the former name again,
+the repair SQL relabeled the replicated rows, and no copy followed (`label_repair_renames_replicated_values`).
+
+**Cost.** One query for each such rename.
+
+**Test.** Those scripts and `rename_to_existing_*.sh` in `testbed/bugs/clients`, and a scenario of `unrecorded_columns.txt` that runs the repair SQL.

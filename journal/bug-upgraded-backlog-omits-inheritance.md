@@ -40,3 +40,8 @@ prepared (`upgrade/upgrade_omits_inheritance_change`).
 
 **Open.** The backlog. Release 0.2.0 logs nothing for `NO INHERIT`, so the result equals a hierarchy that the subscriber's owner has built from independent tables.
 Removing the link, or reporting it in `verify`, would be wrong for that subscriber.
+
+## A parent with its own identity column
+
+An independent test of cutovers, by a model, found that the added link then failed, with repair SQL that failed too (`upgrade/upgrade_stops_at_parent_with_local_identity`).
+A child does not inherit an identity, so its new column now has the parent's sequence as its default.

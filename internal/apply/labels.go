@@ -25,9 +25,6 @@ func (e typeEditor) commitLabels() error {
 	if err := e.requireLabelOrder(); err != nil {
 		return err
 	}
-	if err := e.requireNoFormerLabelReaders(); err != nil {
-		return err
-	}
 	var labels []ddl.MissingLabel
 	generator, err := e.generateStatements(func(g *ddl.Generator) { labels = g.ListMissingLabels(e.changes...) })
 	if err == nil {

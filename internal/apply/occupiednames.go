@@ -11,7 +11,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// If the subscriber's own column or label has the new name, a copy replaces the rename. A view would go on reading the former one.
+// If the subscriber's own column has the new name, a copy replaces the rename. A view would go on reading the former one.
 
 // requireNoFormerColumnReaders precedes the renames of a table's columns.
 func (e columnEditor) requireNoFormerColumnReaders(change *schema.TableChange) error {
@@ -27,31 +27,13 @@ func (e columnEditor) requireNoFormerColumnReaders(change *schema.TableChange) e
 				WithRepairSQL(fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s", occupant.Owner, pg.QuoteIdentifier(occupant.Name),
 					pg.QuoteIdentifier(ddl.FormatSuffixedName(occupant.Name, "local", occupant.Number))))
 		}
+		if change.Rows == schema.RowsCopied && table.IsReplicated { // otherwise reportCopyReason checks this
+			if err = e.requireNoLocalValues(table, rename.Occupant.Name, nil); err != nil {
+				return err
+			}
+		}
 	}
 	return err
-}
-
-// requireNoFormerLabelReaders precedes the renames of labels. The catalog shows only the type of a constant.
-func (e typeEditor) requireNoFormerLabelReaders() error {
-	if err := e.readCatalog(); err != nil {
-		return err
-	}
-	for _, rename := range e.catalog.ListOccupiedLabelRenames(e.changes...) {
-		var readers []string
-		err := e.store.Conn.QueryRow(e.sessionContext, `SELECT ARRAY(SELECT DISTINCT pg_describe_object(classid, objid, 0) FROM pg_depend
-			WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY ($1) AND classid IN ('pg_rewrite'::regclass, 'pg_policy'::regclass))`,
-			[]pg.OID{rename.Type.OID, rename.Type.ArrayOID}).Scan(&readers)
-		if err != nil {
-			return err
-		}
-		if len(readers) > 0 {
-			return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed the label %q of type %s to %q, and the subscriber has both, so these objects may go on using the former: %s; "+
-				"rename the subscriber's own label, which also changes the rows that have it", rename.FormerName, rename.Type.Name, rename.Occupant.Name, strings.Join(readers, ", ")).
-				WithRepairSQL(fmt.Sprintf("ALTER TYPE %s RENAME VALUE %s TO %s", rename.Type.Name.Quote(), pg.QuoteLiteral(rename.Occupant.Name),
-					pg.QuoteLiteral(ddl.FormatSuffixedName(rename.Occupant.Name, "local", rename.Occupant.OID))))
-		}
-	}
-	return nil
 }
 
 // requireNoRestoredRename refuses a resync that has skipped the rename of one of restoredNumbers, the columns that table received

@@ -124,6 +124,13 @@ func (g *Generator) dropConstraint(table *Table, constraint *Constraint) {
 		statement = g.addStatement("ALTER %s DROP CONSTRAINT IF EXISTS %s", constraint.Owner, pg.QuoteIdentifier(constraint.Name))
 	}
 	statement.Subject = Subject{Relation: constraint.IndexOID, IndexedTable: table.OID}
+	if constraint.IsInherited && constraint.Kind == schema.ConstraintCheck && !table.IsPartition {
+		// After INHERIT, a child at any level also has the constraint as its own.
+		lowerAncestors := table.Ancestors[:max(0, slices.IndexFunc(table.Ancestors, func(name string) bool { return "TABLE "+name == constraint.Owner }))]
+		for _, level := range slices.Backward(slices.Concat([]string{table.Name.Quote()}, lowerAncestors)) {
+			g.addStatement("ALTER TABLE %s DROP CONSTRAINT IF EXISTS %s", level, pg.QuoteIdentifier(constraint.Name)).IgnoredStates = []string{classAccessRuleViolation}
+		}
+	}
 	*constraint = Constraint{}
 }
 

@@ -181,7 +181,8 @@ SELECT statement, is_lossy FROM (
 			(p.atttypid, p.atttypmod) NOT IN (` + baseTypesSQL + `) AND NOT (p.atttypmod < 0 AND (p.atttypid = c.atttypid
 				OR p.atttypid IN ('text'::regtype, 'varchar'::regtype) AND c.atttypid IN ('text'::regtype, 'varchar'::regtype, 'uuid'::regtype)
 				OR p.atttypid IN ('int4'::regtype, 'int8'::regtype, 'numeric'::regtype) AND c.atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype)))),
-		(2, c.attnum IS NULL, format('ALTER TABLE %s ADD COLUMN %I %s%s', $1::regclass, attname, p.type_sql, p.value_sql), false),
+		(2, c.attnum IS NULL, format('ALTER TABLE %s ADD COLUMN %I %s%s', $1::regclass, attname, p.type_sql, CASE WHEN p.attidentity <> '' AND pg_partition_root($2) IS NULL
+			THEN format(' DEFAULT pg_catalog.nextval(%L)', pg_get_serial_sequence($2::regclass::text, attname)) ELSE p.value_sql END), false),
 		(3, p.attnum IS NULL AND pg_partition_root($2) IS NOT NULL, format('ALTER TABLE %s ADD COLUMN %I %s%s', pg_partition_root($2), attname, c.type_sql,
 			CASE WHEN c.attgenerated <> '' THEN c.value_sql END), false),
 		(4, c.attidentity <> '' AND p.attnum IS NOT NULL AND pg_partition_root($2) IS NOT NULL AND current_setting('server_version_num')::int >= 170000,

@@ -16,6 +16,10 @@ func (t *Table) ListUnrecordedColumns(change *schema.TableChange, mayExchangeNam
 	numbers, needsRecords := store.ColumnNumbers{}, false
 	for _, before := range change.Before.Table.Columns {
 		if index := change.After.Table.FindColumnByNumber(before.Number); index >= 0 && change.After.Table.Columns[index].Name != before.Name {
+			// See ListOccupiedRenames.
+			if newName := change.After.Table.Columns[index].Name; !isCopied && t.FindColumn(newName) != nil && change.Before.Table.FindColumn(newName) < 0 {
+				return nil
+			}
 			needsRecords = needsRecords || isCopied && mayExchangeNames || change.After.Table.FindColumn(before.Name) < 0
 		}
 		if _, isRecorded := t.Records[change.GetTableOID()][before.Number]; isRecorded {
