@@ -11,4 +11,4 @@ The connection on which a copy creates its tables and records is not covered.
 
 **Test.** That script, which failed before the fix, with a cut link and with a stopped backend.
 
-**Cost.** By calculation, a link that gives each of a copy's connections less than 256 KiB in 10 s restarts the copy until the timeout has grown.
+**Cost.** A [slow link](bug-slow-link-restarts-healthy-copy.md) can restart a copy until the timeout has grown, if its rows are sent by INSERT.

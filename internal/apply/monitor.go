@@ -76,6 +76,7 @@ type monitor struct {
 	nextCheckpointRecord time.Time
 	recordedLSN          pg.LSN // the applied position at the last recordCheckpoint
 	silence              silenceCounter
+	copiedSizes          map[int64]int64 // by PID, from the last workingPIDsSQL
 }
 
 func (m *monitor) runQueries(run func(context.Context) error) error {

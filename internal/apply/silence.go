@@ -17,9 +17,11 @@ const (
 
 // workingPIDsSQL selects those of the writers $1 that work. A backend that awaits another writer's advisory lock does not,
 // but one whose trigger awaits another process's does. One that sleeps runs a trigger, unless it polls for another writer.
+// The second column has the bytes that each COPY has received, which a full socket buffer hides from its writer.
 const workingPIDsSQL = `SELECT ARRAY(SELECT pid FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
 	AND wait_event_type IS DISTINCT FROM 'Client' AND query NOT LIKE '%pgfanout.await\_%' AND CASE WHEN wait_event = 'advisory'
-	THEN NOT pg_catalog.pg_blocking_pids(pid)::int8[] <@ ($1 || 0::int8) ELSE true END)`
+	THEN NOT pg_catalog.pg_blocking_pids(pid)::int8[] <@ ($1 || 0::int8) ELSE true END),
+	(SELECT pg_catalog.json_object_agg(pid, bytes_processed) FROM pg_catalog.pg_stat_progress_copy WHERE pid = ANY ($1) AND bytes_processed > 0)`
 
 // silenceCounter counts the successive checks at which some writers have awaited backends that neither answer nor work.
 type silenceCounter struct {
@@ -64,9 +66,16 @@ func (m *monitor) checkStall(ctx context.Context) error {
 		return nil
 	}
 	var workingPIDs []int64
-	if err := sqlconn.QueryAsLogin(ctx, m.conn, workingPIDsSQL, m.activity.listWriterPIDs(), &workingPIDs); err != nil {
+	var copiedSizes map[int64]int64
+	if err := sqlconn.QueryAsLogin(ctx, m.conn, workingPIDsSQL, m.activity.listWriterPIDs(), &workingPIDs, &copiedSizes); err != nil {
 		return err
 	}
+	for pid, size := range copiedSizes {
+		if size != m.copiedSizes[pid] {
+			workingPIDs = append(workingPIDs, pid)
+		}
+	}
+	m.copiedSizes = copiedSizes
 	for _, writer := range waiting {
 		if err := writer.silence.recordCheck(slices.Contains(workingPIDs, writer.pid), &m.restarts.stagingSilenceCount); err != nil {
 			return err

@@ -175,6 +175,12 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options *stream.Opt
 	if err == nil && findReleasedPrepare(s.slots.GetSlot(name), options) != 0 {
 		options.CopyableLSNs, err = options.ListCopyablePrepares(ctx)
 	}
+	// Another relay may have sent a verdict that this one has yet to receive.
+	if err == nil && findReleasedPrepare(s.slots.GetSlot(name), options) != 0 {
+		if err = s.waitForFlushedWAL(ctx); err == nil {
+			options.CopyableLSNs, err = options.ListCopyablePrepares(ctx)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -208,6 +214,20 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options *stream.Opt
 		_, err = s.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) { return current.Resume(s.generation, oldestLSN, position) })
 	}
 	return err
+}
+
+// waitForFlushedWAL returns nil once the log has all WAL that the primary had flushed at the call.
+func (s *subscriptionStream) waitForFlushedWAL(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	var err error
+	for startTime := time.Now(); err == nil && !s.hosts.GetLastPrimary().ObservedAt.After(startTime); {
+		err = task.Sleep(ctx, 50*time.Millisecond)
+	}
+	if err != nil || s.log.WaitForLSN(ctx, s.hosts.GetLastPrimary().Status.FlushLSN) != nil {
+		return fmt.Errorf("the change log of relay %s ends at %s, and may lack the verdict of a prepared transaction", s.health.relayName, s.log.GetEnd().LSN)
+	}
+	return nil
 }
 
 // getReleasedLSN returns protocol.StreamInfo.ReleasedLSN.
