@@ -13,3 +13,6 @@ A path that a session sets itself remains unknown, and that of the files is read
 **Cost.** Two queries. The script may create an object that another one in the path hides.
 
 **Test.** `ranges/schema_script_omits_overload_in_search_path`, with the variants `role` and `server`. No test covers the sequences.
+
+**Regression.** An independent test of the commands, by a model, found that a match in the database's `search_path` prevented the fallback to all schemas, so the script omitted
+a function in a role's path. A name is now resolved both with and without the database's path (`cutover/schema_script_omits_function_of_role_path`).

@@ -102,7 +102,8 @@ func (r *callResolver) listCallees(caller *requirement, userNamespace string) (c
 			sessionNamespaces = slices.Concat(sessionNamespaces, r.defaultNamespaces.ofRoles)
 		}
 		likelyNamespaces := caller.listLikelyNamespaces(userNamespace, sessionNamespaces)
-		candidates := selectByNamespace(r.routines[name], namespace, likelyNamespaces)
+		candidates := slices.Concat(selectByNamespace(r.routines[name], namespace, likelyNamespaces),
+			selectByNamespace(r.routines[name], namespace, caller.listLikelyNamespaces(userNamespace, standardNamespaces)))
 		likely := slices.DeleteFunc(slices.Clone(candidates), func(callee *routine) bool {
 			return mayBeBuiltIn && (callee.IsInExtension || !containsNamespace(likelyNamespaces, callee.Namespace)) || r.findUncreatableType(callee.ArgumentTypes) != ""
 		})

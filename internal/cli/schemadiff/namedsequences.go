@@ -30,18 +30,20 @@ func (c *comparison) requireNamedSequences() {
 			}
 		}
 	}
-	for _, expected := range c.tables {
-		for _, user := range expected.columns {
-			if len(user.sequences) == 0 {
-				requireSequences(user.Expression, append([]string{expected.Namespace}, c.defaultNamespaces.ofDatabase...)...)
+	for _, sessionNamespaces := range [][]string{standardNamespaces, c.defaultNamespaces.ofDatabase} {
+		for _, expected := range c.tables {
+			for _, user := range expected.columns {
+				if len(user.sequences) == 0 {
+					requireSequences(user.Expression, append([]string{expected.Namespace}, sessionNamespaces...)...)
+				}
+			}
+			for _, required := range expected.listComparedRequirements() {
+				requireSequences(required.SQL, required.listLikelyNamespaces(expected.Namespace, sessionNamespaces)...)
 			}
 		}
-		for _, required := range expected.listComparedRequirements() {
-			requireSequences(required.SQL, required.listLikelyNamespaces(expected.Namespace, c.defaultNamespaces.ofDatabase)...)
+		for _, required := range c.domainRequirements {
+			requireSequences(required.SQL, required.listLikelyNamespaces("public", sessionNamespaces)...)
 		}
-	}
-	for _, required := range c.domainRequirements {
-		requireSequences(required.SQL, required.listLikelyNamespaces("public", c.defaultNamespaces.ofDatabase)...)
 	}
 }
 

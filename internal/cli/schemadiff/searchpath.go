@@ -3,6 +3,7 @@ package schemadiff
 import (
 	"context"
 	"regexp"
+	"slices"
 )
 
 // searchPathsSQL returns the defaults of search_path for the database and its roles, each with the role that "$user" denotes.
@@ -18,6 +19,10 @@ const (
 
 var searchPathElementPattern = regexp.MustCompile(`(?:"[^"]*")+|[^\s,"]+`)
 
+// standardNamespaces is the search_path without any setting. A name is resolved for it too, because a role or a session can
+// override the database's search_path: a match in that must not prevent the fallback of selectByNamespace to all schemas.
+var standardNamespaces = []string{"public"}
+
 // defaultNamespaces has the schemas that a new session of the publisher may search.
 type defaultNamespaces struct{ ofDatabase, ofRoles []string }
 
@@ -26,7 +31,7 @@ func readDefaultNamespaces(ctx context.Context, reader *catalogReader) defaultNa
 	if queryFlags(ctx, reader, fileSettingsPrivilegeSQL)[""] {
 		sql += fileSearchPathSQL
 	}
-	namespaces := defaultNamespaces{ofDatabase: []string{"public"}}
+	namespaces := defaultNamespaces{ofDatabase: slices.Clone(standardNamespaces)}
 	for _, row := range queryRows[struct{ SearchPath, Role string }](ctx, reader, sql) {
 		for _, element := range searchPathElementPattern.FindAllString(row.SearchPath, -1) {
 			switch {
