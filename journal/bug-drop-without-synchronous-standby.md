@@ -12,3 +12,6 @@ so that the subscriber's prepared transactions can end; the slot then remains un
 **Test.** `cutover/drop_without_synchronous_standby.sh`.
 
 **Cost.** A new request of the protocol, and one more commit if `synchronous_standby_names` is set.
+
+**The same in `uninstall`.** Another independent test, by a model, found that it removed the slots and the subscribers' schemas, and then waited without a message.
+It now runs that check before any removal, also with `--force` (`cutover/uninstall_hangs_without_synchronous_standby.sh`).

@@ -216,6 +216,9 @@ func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host, cfg
 		if !u.isForced {
 			err = requireOwnRelays(ctx, conn, cfg)
 		}
+		if err == nil && !u.isDryRun {
+			err = sqlconn.RequireSynchronousStandby(ctx, conn, "publisher")
+		}
 		u.addRemoval(func(ctx context.Context) error { return publisher.DropTables(ctx, conn) }, "the schema pgfanout on %s", host)
 	}
 	return err
