@@ -9,6 +9,7 @@ import (
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/format/failure"
 )
 
 // minReconnectInterval and maxReconnectInterval bound the time after which a refused worker connects again.
@@ -84,10 +85,16 @@ func (e *executor) connectWorker(id schedule.WorkerID) (*target.Writer, error) {
 		if err == nil {
 			e.callScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetWorkerState(id, schedule.WorkerOpen) })
 		}
-		if id == 0 || !isConnectionRefused(err) {
+		isPoolExhausted := failure.HasCode(err, failure.CodeConnectionPool)
+		if id == 0 || !isPoolExhausted && !isConnectionRefused(err) {
 			return writer, err
 		}
 		e.callScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetWorkerState(id, schedule.WorkerRefused) })
+		if isPoolExhausted {
+			// A retry would occupy the pool's last connection, which commands need, until its timeout.
+			<-e.group.ctx.Done()
+			return nil, context.Cause(e.group.ctx)
+		}
 		if err := task.Sleep(e.group.ctx, interval); err != nil {
 			return nil, err
 		}
