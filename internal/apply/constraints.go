@@ -64,9 +64,31 @@ func (s *schemaState) trackChange(change *schema.TableChange) *changedTable {
 		changed = &changedTable{change: *change}
 		s.changedTables[change.GetTableOID()] = changed
 	}
+	changed.renameMemberColumns(change.After.Table)
 	changed.change.After = change.After
 	changed.awaitsFirstCopy = changed.awaitsFirstCopy || change.Before == nil && change.Rows == schema.RowsCopied
 	return changed
+}
+
+// renameMemberColumns gives the columns of members their names in root, the successor of change.After, and removes those that it lacks.
+// A partition has the column names of its root, but its own column numbers.
+func (c *changedTable) renameMemberColumns(root *schema.Table) {
+	previous := c.change.After.Table
+	for index, member := range c.members {
+		table := new(*member.After.Table)
+		table.Columns = nil
+		for _, column := range member.After.Table.Columns {
+			if position := previous.FindColumn(column.Name); position >= 0 {
+				if position = root.FindColumnByNumber(previous.Columns[position].Number); position < 0 {
+					continue
+				}
+				column.Name = root.Columns[position].Name
+			}
+			table.Columns = append(table.Columns, column)
+		}
+		c.members[index] = new(*member)
+		c.members[index].After = &schema.SliceTable{Table: table, Definition: member.After.Definition}
+	}
 }
 
 // assignName makes changed the source of the constraints for the subscriber's table of change's new name. In a Copy
