@@ -45,3 +45,8 @@ Removing the link, or reporting it in `verify`, would be wrong for that subscrib
 
 An independent test of cutovers, by a model, found that the added link then failed, with repair SQL that failed too (`upgrade/upgrade_stops_at_parent_with_local_identity`).
 A child does not inherit an identity, so its new column now has the parent's sequence as its default.
+
+## A PREPARE of 0.2.0 that is sent again
+
+The same test found that the link was removed again if DDL on the child was in doubt (`upgrade/prepared_ddl_removes_baseline_link`). That entry's definition has no links,
+which counted as `NO INHERIT`. It now keeps the known ones.

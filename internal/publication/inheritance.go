@@ -27,6 +27,10 @@ func (d *changeDescriber) compareInheritance(previous, target *Table) []schema.I
 	if definition := previous.members[previous.Table.OID].Definition; definition == nil || definition.IsVersion2 {
 		return target.listInheritance(d.slice.findTarget, schema.LinkDiscovered)
 	}
+	// A Prepare entry of a version 2 change log can be sent again after the links have become known.
+	if definition := target.members[target.Table.OID].Definition; definition == nil || definition.IsVersion2 {
+		return previous.listInheritance(d.slice.findTarget, schema.LinkKept)
+	}
 	links := previous.listInheritance(d.slice.findTarget, schema.LinkRemoved)
 	for _, link := range target.listInheritance(d.slice.findTarget, schema.LinkAdded) {
 		if index := slices.IndexFunc(links, func(earlier schema.Inheritance) bool { return earlier.ParentOID == link.ParentOID }); index >= 0 {
