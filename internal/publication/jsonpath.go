@@ -34,7 +34,7 @@ func buildPathCheck(value string, valueType *schema.Type) string {
 		return fmt.Sprintf("(CASE WHEN %s THEN '(' ELSE '$' END)::jsonpath IS NOT NULL", formatNewlineTest(value))
 	case base.Kind == schema.KindArray:
 		if check := buildPathCheck("pgfanout_element", base.Element); check != "" {
-			return fmt.Sprintf("(SELECT bool_and(%s) IS NOT FALSE FROM (SELECT unnest(%s)) elements (pgfanout_element))", check, value)
+			return fmt.Sprintf("(SELECT bool_and(%s) IS NOT FALSE FROM (SELECT %s) elements (pgfanout_element))", check, formatUnnest(value, valueType))
 		}
 	case base.Kind == schema.KindComposite:
 		for _, field := range base.Fields {

@@ -73,7 +73,8 @@ func (t *Table) BuildColumnValue(ctx context.Context, conn *pgx.Conn, column sch
 	}
 	value, err := buildSendableExpression(ctx, conn, t.Table.Name, column)
 	if check := buildValueCheck(column); check != "" {
-		value = "CASE WHEN " + check + " THEN " + value + " END"
+		// An implicit ELSE is a constant of the column's type, for which a view can need USAGE.
+		value = "CASE WHEN " + check + " THEN " + value + " ELSE " + value + " END"
 	}
 	return value, err
 }

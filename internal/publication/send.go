@@ -32,8 +32,8 @@ func buildSendableExpression(ctx context.Context, conn *pgx.Conn, table schema.T
 	case base.OID == datum.XMLOID:
 		return fmt.Sprintf("CASE WHEN %s THEN pg_catalog.textsend(%s::pg_catalog.text) ELSE pg_catalog.xml_send(%[2]s) END", formatNewlineTest(name), name), nil
 	case isXMLArray(base):
-		return fmt.Sprintf("CASE WHEN EXISTS (SELECT FROM pg_catalog.unnest(%s) pgfanout_element WHERE %s) "+
-			"THEN pg_catalog.array_send(%[1]s::pg_catalog.text[]) ELSE pg_catalog.array_send(%[1]s) END", name, formatNewlineTest("pgfanout_element")), nil
+		return fmt.Sprintf("CASE WHEN EXISTS (SELECT FROM %s pgfanout_element WHERE %s) "+
+			"THEN pg_catalog.array_send(%s::pg_catalog.text[]) ELSE %s END", formatUnnest(name, column.Type), formatNewlineTest("pgfanout_element"), name, pg.FormatSendExpression(name)), nil
 	}
 	typeOIDs := listExtensionTypes(column.Type)
 	if len(typeOIDs) == 0 {
@@ -52,6 +52,14 @@ func buildSendableExpression(ctx context.Context, conn *pgx.Conn, table schema.T
 		return "", failure.New(failure.CodeOutdatedExtension, "type %s has no binary send function on the publisher, so the table cannot be copied", typeName).
 			WithTable(table).WithColumn(column.Name).WithRepairSQL("ALTER EXTENSION " + pg.QuoteIdentifier(typeName) + " UPDATE")
 	}
+}
+
+// formatUnnest returns a call of unnest. It slices a domain, because in a view the implicit cast can need USAGE on the base type.
+func formatUnnest(value string, valueType *schema.Type) string {
+	if valueType != valueType.GetBaseType() {
+		value = "(" + value + ")[:]"
+	}
+	return "pg_catalog.unnest(" + value + ")"
 }
 
 func isXMLArray(t *schema.Type) bool {

@@ -19,6 +19,8 @@ import (
 // SECURITY DEFINER function of the owner selects from it. Both are rolled back. The zero value confines nothing.
 type Confinement struct {
 	role string // quoted
+	// usesByteaColumns makes the view return each value's binary format, since a view needs USAGE on the types of its columns.
+	usesByteaColumns bool
 }
 
 // canDisableTriggersSQL is true if the session can disable every event trigger, which takes PostgreSQL 17.
@@ -27,6 +29,7 @@ const canDisableTriggersSQL = `current_setting('event_triggers', true) IS NOT NU
 // confinementSQL selects the role that a query of table $1 runs as, the grants that the session lacks to confine it, and one function
 // that a less privileged role owns. Of several owners it prefers one whose privileges all the others have, and then that of table $1.
 // A table without such a function can get one before the query is planned, so pgfanout_confined replaces an owner that the session cannot become.
+// $2 is isCopy of chooseConfinement, and the last column is Confinement.usesByteaColumns.
 const confinementSQL = `WITH RECURSIVE descendants AS (
 		SELECT $1::oid AS oid UNION SELECT inhrelid FROM descendants JOIN pg_class USING (oid) JOIN pg_inherits ON inhparent = oid WHERE relkind = 'p'
 	), ancestors AS (
@@ -69,11 +72,11 @@ const confinementSQL = `WITH RECURSIVE descendants AS (
 				THEN format('GRANT %s TO %I', oid::regrole, current_user) || CASE WHEN pg_has_role(oid, 'MEMBER') THEN ' WITH SET TRUE' ELSE '' END END,
 			CASE WHEN NOT (has_database_privilege(oid, current_database(), 'TEMPORARY') AND has_database_privilege(current_database(), 'TEMPORARY'))
 				THEN format('GRANT TEMPORARY ON DATABASE %I TO %s, %I', current_database(), oid::regrole, current_user) END,
-			(SELECT string_agg(format('GRANT USAGE ON TYPE %s TO %I', type, current_user), '; ' ORDER BY type) FROM unusable_types),
+			(SELECT string_agg(format('GRANT USAGE ON TYPE %s TO %I', type, current_user), '; ' ORDER BY type) FROM unusable_types WHERE NOT $2),
 			CASE WHEN NOT has_parameter_privilege('session_replication_role', 'SET')
 					AND EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D' AND starts_with(evtevent, 'ddl_command'))
 				THEN format('GRANT SET ON PARAMETER session_replication_role TO %I', current_user) END) END,
-		coalesce((SELECT min(oid::regprocedure::text) FROM functions), ''), quote_ident(current_user), $1::regclass::text
+		coalesce((SELECT min(oid::regprocedure::text) FROM functions), ''), quote_ident(current_user), $1::regclass::text, EXISTS (TABLE unusable_types)
 	FROM chosen
 	WHERE EXISTS (TABLE functions) OR ` + canDisableTriggersSQL + `
 		OR NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') AND starts_with(evtevent, 'ddl_command'))`
@@ -81,12 +84,19 @@ const confinementSQL = `WITH RECURSIVE descendants AS (
 // ChooseConfinement returns the confinement for the queries of a table and its partitions. If conn's role lacks a
 // grant for that, it refuses only a table that has such code.
 func ChooseConfinement(ctx context.Context, conn *pgx.Conn, table pg.OID) (Confinement, error) {
+	return chooseConfinement(ctx, conn, table, false)
+}
+
+// chooseConfinement needs no USAGE on the columns' types if isCopy is true. Any other query can have a constant
+// of such a type or a cast to it, for which CREATE VIEW requires that privilege in PostgreSQL 18.6.
+func chooseConfinement(ctx context.Context, conn *pgx.Conn, table pg.OID, isCopy bool) (Confinement, error) {
 	var owner, missingGrants, function, role, tableName string
-	switch err := conn.QueryRow(ctx, confinementSQL, table).Scan(&owner, &missingGrants, &function, &role, &tableName); {
+	var hasUnusableType bool
+	switch err := conn.QueryRow(ctx, confinementSQL, table, isCopy).Scan(&owner, &missingGrants, &function, &role, &tableName, &hasUnusableType); {
 	case errors.Is(err, pgx.ErrNoRows):
 		return Confinement{}, nil
 	case err != nil || missingGrants == "":
-		return Confinement{role: owner}, err
+		return Confinement{role: owner, usesByteaColumns: hasUnusableType}, err
 	case function != "":
 		return Confinement{}, failure.New(failure.CodeUnclassified, "a query of table %s would run function %s, which a less privileged role owns, as role %s; "+
 			"on the publisher, make a superuser the function's owner, or run: %s", tableName, function, role, missingGrants)
@@ -154,6 +164,13 @@ func (c Confinement) createFunction(ctx context.Context, conn *pgx.Conn, query, 
 	columns := make([]string, len(description.Fields))
 	for index := range columns {
 		columns[index] = fmt.Sprint("column", index+1)
+	}
+	if c.usesByteaColumns && len(columns) > 0 {
+		values := make([]string, len(columns))
+		for index, column := range columns {
+			values[index] = pg.FormatSendExpression(column)
+		}
+		query = fmt.Sprintf("SELECT %s FROM (%s) original (%s)", strings.Join(values, ", "), query, strings.Join(columns, ", "))
 	}
 	view := "pgfanout_rows"
 	if len(columns) > 0 {

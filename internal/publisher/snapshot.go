@@ -208,7 +208,7 @@ var rowEstimatePattern = regexp.MustCompile(` rows=(\d{1,18}) width=\d+\)$`)
 
 // EstimateQueryRows returns the planner's estimate for a query of table. It fails if the query is not permitted.
 func EstimateQueryRows(ctx context.Context, conn *pgx.Conn, table pg.OID, query string) (int64, error) {
-	confinement, err := ChooseConfinement(ctx, conn, table)
+	confinement, err := chooseConfinement(ctx, conn, table, true)
 	if err != nil {
 		return 0, err
 	}
@@ -234,7 +234,7 @@ func PlanScan(ctx context.Context, conn *pgx.Conn, scan Scan, query string) (sto
 // CopyScan is CopyRows for a query of scan in an exported snapshot. It holds locks only until it returns.
 func CopyScan(ctx context.Context, conn *pgx.Conn, snapshotName string, scan Scan, query string, writer io.Writer) error {
 	// The planner reads the current catalog, not that of the snapshot.
-	confinement, err := ChooseConfinement(ctx, conn, scan.Table.OID)
+	confinement, err := chooseConfinement(ctx, conn, scan.Table.OID, true)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"pgfanout/internal/base/pg"
@@ -38,6 +39,34 @@ func TestLaterOwnerCodeRunsAsUnprivilegedRole(t *testing.T) {
 			pgserver.MustExec(t, admin, `CREATE FUNCTION app.report_role() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RAISE 'executed as %', current_user; END $$;
 				CREATE STATISTICS app.reporting ON (id + app.report_role()) FROM app.item`)
 			requireEqual(t, "error", "ERROR: executed as pgfanout_confined (SQLSTATE P0001)", fmt.Sprint(readID()), nil)
+		})
+	}
+}
+
+const unusableTypesSQL = `CREATE ROLE app; CREATE ROLE reader IN ROLE pg_read_all_data; CREATE ROLE pgfanout_confined ROLE reader;
+	CREATE EXTENSION citext; CREATE TYPE color AS ENUM ('red', 'blue'); CREATE DOMAIN shade AS color NOT NULL; CREATE DOMAIN code AS char(3);
+	CREATE DOMAIN email AS citext; CREATE TYPE pair AS (color color, size int); CREATE DOMAIN pairs AS pair[]; CREATE TYPE color_range AS RANGE (subtype = color);
+	CREATE TABLE item (shade shade, pair pair, color color, shades shade[], code code, email email, name citext, pairs pairs, span color_range, spans color_multirange, note json);
+	INSERT INTO item VALUES ('blue', '(red,1)', 'red', '[2:2]={red}', 'a', 'A@b', 'Name', '{"(red,)",NULL}', '[red,blue]', '{[red,blue)}', '{ }');
+	INSERT INTO item (shade, pair, name) VALUES ('red', '(,)', ''), ('red', NULL, NULL); ALTER TABLE item OWNER TO app;
+	REVOKE USAGE ON TYPE color, shade, code, email, pair, pairs, color_range, citext FROM PUBLIC; REVOKE EXECUTE ON FUNCTION citextsend FROM PUBLIC`
+
+func TestConfinedCopyNeedsNoTypePrivilege(t *testing.T) {
+	t.Parallel()
+	for _, version := range []int{15, 18} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			t.Parallel()
+			ctx, server := t.Context(), pgserver.StartForTest(t, pgserver.Options{Version: version})
+			admin, conn := server.ConnectForTest(t, "postgres"), server.ConnectForTest(t, "postgres")
+			pgserver.MustExec(t, admin, unusableTypesSQL)
+			pgserver.MustExec(t, conn, "SET SESSION AUTHORIZATION reader; SET search_path = pg_catalog")
+			const queryFormat = "SELECT %s::text, * FROM public.item"
+			var expected, actual strings.Builder
+			requireEqual(t, "direct copy", nil, CopyRows(ctx, admin, fmt.Sprintf(queryFormat, "'pgfanout_confined'"), &expected), nil)
+			confinement, err := chooseConfinement(ctx, conn, pgserver.MustQueryValue[pg.OID](t, conn, "SELECT 'public.item'::regclass::oid"), true)
+			requireEqual(t, "confinement", nil, err, nil)
+			err = confinement.RunQuery(ctx, conn, fmt.Sprintf(queryFormat, "current_user"), func(query string) error { return CopyRows(ctx, conn, query, &actual) })
+			requireEqual(t, "role and rows", expected.String(), actual.String(), err)
 		})
 	}
 }
