@@ -7,9 +7,9 @@ The printed remedies did not resume it. The refusal of `adopt` for a missing col
 
 **Cause.** It compared the subscriber with the publisher's present tables. The pending rows have the descriptors of their time.
 
-**Fix.** At the final position it checks the tables that the publisher has altered since. It refuses one whose first pending row fails for the same reason, and names two remedies: undoing the DDL on the subscriber, or `resync`.
+**Fix.** At the final position it checks the tables that the publisher has altered since. It refuses one whose first pending row or `TRUNCATE` fails for the same reason, and names two remedies: undoing the DDL on the subscriber, or `resync`.
 A table without earlier rows is still accepted. Without the operator's credential the change log cannot be read, and the applier stops as before.
 
-**Test.** `switchover/adopt_stops_at_rows_before_local_ddl.sh`, with the variants `rename` and `column`. It runs the remedies.
+**Test.** `switchover/adopt_stops_at_rows_before_local_ddl.sh`, with the variants `rename`, `column` and `truncate`. It runs the remedies.
 
 **Cost.** One read of the schema at the position while the built-in subscription is stopped, and one of the backlog if a table no longer matches.

@@ -13,12 +13,20 @@ import (
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/logreader"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/publication"
 )
 
 // refuseEarlyDDL refuses a subscriber that was given the publisher's DDL before the rows that precede it, at which the applier would stop.
-// It accepts a change log that it cannot read, as without the operator's credential.
+// Without the operator's credential it cannot read the change log, and examines only renames.
 func (a *adopter) refuseEarlyDDL(ctx context.Context, position pg.LSN) error {
-	altered := a.listAlteredTables(ctx, position)
+	_, targets, err := a.readSliceAtLSN(ctx, position)
+	if err != nil {
+		return a.refuseUnknownRenames(ctx, position, err)
+	}
+	if err := a.refuseReusedNames(ctx, targets); err != nil {
+		return err
+	}
+	altered := a.listAlteredTables(targets)
 	reasons, err := apply.CheckTables(ctx, a.Store.Conn, altered)
 	if err != nil {
 		return err
@@ -45,9 +53,8 @@ func (a *adopter) refuseEarlyDDL(ctx context.Context, position pg.LSN) error {
 	return err
 }
 
-// listAlteredTables returns the descriptors at position that differ from those of the checked targets.
-func (a *adopter) listAlteredTables(ctx context.Context, position pg.LSN) []*schema.Table {
-	_, targets, _ := a.readSliceAtLSN(ctx, position)
+// listAlteredTables returns the descriptors of targets that differ from those of the checked targets.
+func (a *adopter) listAlteredTables(targets []publication.Table) []*schema.Table {
 	isChecked := map[schema.TableID]bool{}
 	for _, target := range a.targets {
 		isChecked[target.Table.ID] = true
@@ -55,7 +62,7 @@ func (a *adopter) listAlteredTables(ctx context.Context, position pg.LSN) []*sch
 	return slices.DeleteFunc(published.ListDescriptors(targets), func(table *schema.Table) bool { return isChecked[table.ID] })
 }
 
-// listWrittenTables returns the descriptor of each table's first row change after position.
+// listWrittenTables returns the descriptor of each table's first row change or TRUNCATE after position.
 func (a *adopter) listWrittenTables(ctx context.Context, position pg.LSN) []*schema.Table {
 	endLSN, err := published.ReadCurrentLSN(ctx, a.publisher.Conn)
 	if err != nil {
@@ -64,12 +71,20 @@ func (a *adopter) listWrittenTables(ctx context.Context, position pg.LSN) []*sch
 	a.Relays.WaitForLog(ctx, endLSN, a.Timeout)
 	tables := map[pg.OID]*schema.Table{}
 	_, _ = a.Relays.ReadSubscription(ctx, a.Subscription, relayset.LogRange{StartLSN: position, EndLSN: endLSN}, func(reader *logreader.Reader, message entry.Message) error {
-		if kind := message.GetKind(); kind != entry.MessageInsert && kind != entry.MessageUpdate && kind != entry.MessageDelete {
-			return nil
+		var written []*schema.Table
+		var err error
+		switch message.GetKind() {
+		case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
+			written = make([]*schema.Table, 1)
+			_, written[0], err = reader.ParseRow(message)
+		case entry.MessageTruncate:
+			_, written, err = reader.ParseTruncate(message)
+		default:
 		}
-		_, table, err := reader.ParseRow(message)
-		if err == nil && tables[table.OID] == nil {
-			tables[table.OID] = table
+		for _, table := range written {
+			if err == nil && tables[table.OID] == nil {
+				tables[table.OID] = table
+			}
 		}
 		return err
 	})

@@ -22,7 +22,7 @@ func (a *adopter) requireRowsAtLSN(ctx context.Context, adoption protocol.Adopti
 		forkLSN = 0
 	}
 	if forkLSN == a.LSN {
-		return nil
+		return a.refuseRenamedFork(ctx)
 	}
 	if err := a.compareRows(ctx, adoption); err != nil {
 		advice := "correct --lsn"

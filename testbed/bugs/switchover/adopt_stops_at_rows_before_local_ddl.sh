@@ -2,6 +2,7 @@
 # Promise: A1; docs/moving.md: if adopt cannot continue exactly, it names the remedy and leaves the built-in subscription as it was.
 # Trigger: a table with pending rows is dropped on both servers. VARIANT=rename renames it, and VARIANT=column one of its columns, as the
 #   refusal of adopt for a missing column suggests. CONTROL=1 writes the rows after the DDL, which adopt must accept.
+#   VARIANT=truncate renames a table whose only pending change is a TRUNCATE.
 # Expected: a refusal, after whose remedy the subscriber converges.
 # Actual: adopt drops the built-in subscription, and the applier stops at the first pending row without a remedy that works.
 # Cause: resolveTargets (cli/adopt/adopt.go) compares the subscriber with the publisher's present tables, not with those of the pending rows.
@@ -19,9 +20,9 @@ wait_until 60 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM archive" 2 || 
 query_subscriber "ALTER SUBSCRIPTION builtin DISABLE"
 wait_until 60 has_result "$PUBLISHER_PORT" "SELECT active FROM pg_replication_slots WHERE slot_name = 'builtin'" f || fail_setup DISABLE
 write_rows() { query_publisher "INSERT INTO $1 VALUES (3)" "UPDATE $1 SET id = 9 WHERE id = 1" || fail_setup "write $1"; }
-is_control || write_rows archive
+if is_control; then :; elif [ "${VARIANT:-}" = truncate ]; then query_publisher "TRUNCATE archive"; else write_rows archive; fi
 case ${VARIANT:-} in
-  rename) ddl="ALTER TABLE archive RENAME TO history" remedy_sql="ALTER TABLE history RENAME TO archive" later_table=history ;;
+  rename | truncate) ddl="ALTER TABLE archive RENAME TO history" remedy_sql="ALTER TABLE history RENAME TO archive" later_table=history ;;
   column) ddl="ALTER TABLE archive RENAME weight TO grams" remedy_sql="ALTER TABLE archive RENAME grams TO weight" later_table=archive ;;
   *) ddl="DROP TABLE archive" remedy_sql="DROP SUBSCRIPTION builtin" later_table=parcel ;;
 esac
@@ -31,6 +32,7 @@ if ! run_command adopt s --from-subscription builtin; then
   ! is_control && grep -q "undo that DDL" command.out || record_fault "unexpected refusal"
   query_subscriber "$remedy_sql" || record_fault "$remedy_sql fails"
   if [ -n "${VARIANT:-}" ]; then run_command adopt s --from-subscription builtin; else run_command resync s; fi || record_fault "the remedy fails"
+  [ "${VARIANT:-}" != truncate ] || query_subscriber "DELETE FROM pgfanout.retained_rows" # the repair SQL for a TRUNCATE of a table that adopt could not compare
 elif is_control && [ "${VARIANT:-}" = column ]; then
   run_command resync s --table public.archive # the rename causes a copy, and adopt has named the table as one that it could not compare
 fi
