@@ -11,3 +11,6 @@
 **Test.** The script.
 
 **Cost.** The protocol's status has the optional field `decoding`. Appliers move to a peer that is streaming.
+
+An independent test of this fix, by a model, found that a slot which cannot be created was still not reported (`recovery/missing_physical_slot_shows_streaming`).
+That error now counts too, except on a host without `max_slot_wal_keep_size`, where the relay creates none.

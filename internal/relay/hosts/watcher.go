@@ -37,7 +37,7 @@ type watcher struct {
 	// The observation, guarded by monitor.mutex. status is that of the last successful poll.
 	status publisher.HostStatus
 	err    error
-	// advanceErr is why the last advanceSlot could not advance an existing slot, or nil.
+	// advanceErr is why the last advanceSlot could not create or advance the slot, or nil.
 	advanceErr error
 	// readOnlyAt is the start of the last poll at which the host was a standby, and downAt that of the last at which
 	// its server was not running.
@@ -177,6 +177,9 @@ func (w *watcher) advanceSlot(ctx context.Context, conn *pgx.Conn, observed Prim
 	slot := w.getSlot(observed.Status)
 	restartLSN, limitErr := w.reserveSlot(ctx, conn, observed.Status)
 	if restartLSN == 0 {
+		if !errors.Is(limitErr, errNoSlotLimit) {
+			advanceErr = limitErr
+		}
 		return limitErr
 	}
 	targetLSN := restartLSN

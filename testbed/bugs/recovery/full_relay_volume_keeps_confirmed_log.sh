@@ -17,9 +17,11 @@ query_publisher "CREATE PUBLICATION p FOR TABLE t" \
   "CREATE TABLE source AS SELECT (SELECT string_agg(sha512(int8send(i * 16::int8 + j)), '') FROM generate_series(0, 15) j) FROM generate_series(1, 500) i"
 RELAY_KEYS='segment_size = "1MiB"' start_replication
 kill "$RELAY_PID"; wait "$RELAY_PID"
-sed -i '1i max_log_size = "1GiB"' pgfanout.toml # the default of 12.8 MiB loses the slot if the applier is slower than the relay
+[ "${VARIANT:-}" = default_limit ] || sed -i '1i max_log_size = "1GiB"' pgfanout.toml # the default of 12.8 MiB loses the slot if the applier is slower than the relay
 query_publisher "DO \$\$ BEGIN FOR i IN 1..60 LOOP INSERT INTO t TABLE source; COMMIT; END LOOP; END \$\$"
 "$PGFANOUT" relay relay1 >>relay.log 2>&1 &
-wait_until 40 wait_for_subscriber 5 || record_fault "$(df -k --output=avail relay | tail -n 1) KiB are free:" \
+has_exceeded_default_limit() { [ "${VARIANT:-}" = default_limit ] && has_state lost && get_status_field error | grep max_log_size; }
+has_finished() { wait_for_subscriber 5 || has_exceeded_default_limit; }
+wait_until 40 has_finished || record_fault "$(df -k --output=avail relay | tail -n 1) KiB are free:" \
   "$("$PGFANOUT" status --json | jq -c '(.relays[0] | {floor_lsn, checkpoint_lsn, end_lsn}), (.subscriptions[0] | {state, confirmed_lsn, restart_lsn, error})')"
 exit_with_result
