@@ -15,3 +15,4 @@ admits a database without a position. In each of two such runs the slot was `cop
 
 Under heavier load, `wait` once ended with "the applier has not reported". A delayed `resync` gives the same message, because the refused applier exits after 3 s.
 The script now reports that as a failed setup, since its trigger needs a running applier.
+An independent reading found that repeating such an attempt also excused a killed applier. The script now repeats it only if the applier has exited with 3, and `wait` has not.

@@ -23,9 +23,9 @@ for attempt in $(seq 12); do
   if is_control; then wait_until 20 has_state streaming; fi
   if wait_for_subscriber 20; then
     [ $((++checked_count)) -lt 3 ] || exit_with_result
-  elif kill -0 "$APPLIER_PID" 2>/dev/null; then
+  elif [ $? = 3 ] || kill -0 "$APPLIER_PID" 2>/dev/null || { wait "$APPLIER_PID"; [ $? != 3 ]; }; then
     record_fault "attempt $attempt: $(cat wait.log)"; exit_with_result
-  else # a refused applier exits after 3 s, which a busy machine can need for resync
+  else # a refused applier exits with 3 after 3 s, which a busy machine can need for resync
     start_applier
     wait_for_subscriber 60 || fail_setup "restart the applier"
   fi

@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Promise: A1 (adopt takes over without a copy).
+# Trigger: the only pending row of a table is in a prepared transaction that was rolled back. A column is then dropped on both servers.
+#   CONTROL=1 omits that transaction.
+# Expected: adopt succeeds, and the subscriber converges.
+# Actual: adopt refuses, and advises undoing the DDL or resync.
+# Cause: listWrittenTables (internal/cli/adopt/earlyddl.go) counts the rows of a PREPARE regardless of its verdict.
+. "$(dirname "$0")/../lib.sh"
+start_servers wal_retrieve_retry_interval=200ms
+query_both "CREATE TABLE rate (id int PRIMARY KEY, net int, gross int); CREATE TABLE staged_rate (LIKE rate INCLUDING ALL)"
+query_publisher "CREATE PUBLICATION p FOR TABLE rate, staged_rate"
+printf '%s\n' "[publisher]" "dsn = \"$(format_dsn "$PUBLISHER_PORT")\"" "[[relay]]" 'name = "relay1"' "address = \"127.0.0.1:$RELAY_PORT\"" \
+  'data_directory = "relay"' "[[subscription]]" 'name = "s"' 'publications = ["p"]' "dsn = \"$(format_dsn "$SUBSCRIBER_PORT")\"" >pgfanout.toml
+"$PGFANOUT" relay relay1 >relay.log 2>&1 &
+is_relay_streaming() { [ "$("$PGFANOUT" status --json 2>/dev/null | jq -r '.relays[0].state')" = streaming ]; }
+wait_until 30 is_relay_streaming || fail_setup relay
+query_subscriber "CREATE SUBSCRIPTION builtin CONNECTION '$(format_dsn "$PUBLISHER_PORT")' PUBLICATION p" 2>/dev/null
+wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel" t || fail_setup "built-in copy"
+query_publisher "INSERT INTO rate VALUES (1, 10, 12); INSERT INTO staged_rate VALUES (1, 20, 24)"
+wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM rate" 1 || fail_setup "built-in replication"
+query_subscriber "ALTER SUBSCRIPTION builtin DISABLE"
+wait_until 30 has_result "$PUBLISHER_PORT" "SELECT active FROM pg_replication_slots WHERE slot_name = 'builtin'" f || fail_setup DISABLE
+is_control || query_publisher "BEGIN; INSERT INTO rate VALUES (2); PREPARE TRANSACTION 'declined'" "ROLLBACK PREPARED 'declined'"
+query_both "ALTER TABLE rate DROP gross"
+"$PGFANOUT" adopt s --from-subscription builtin || { record_fault "adopt refuses"; exit_with_result; }
+start_applier
+wait_for_subscriber 30 && "$PGFANOUT" verify s || record_fault "the subscriber differs: $(print_status)"
+exit_with_result
