@@ -367,6 +367,7 @@ dependents AS (
 SELECT coalesce((SELECT min(description) FROM dependents), ''), coalesce((SELECT min(description) FROM dependents WHERE is_reader), ''),
 	EXISTS (TABLE dependents) OR relacl IS NOT NULL OR pg_get_userbyid(relowner) <> current_user
 		OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal)
+		OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attacl IS NOT NULL AND NOT attisdropped)
 FROM pg_class WHERE oid = $1`
 
 func (e tableNamer) readUsage(table pg.OID) (tableUsage, error) {
