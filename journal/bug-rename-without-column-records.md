@@ -29,3 +29,12 @@ A restore renumbers the columns after a dropped one, and the records have no nam
 **Cost.** One query at the start of each session.
 
 **Test.** `insert_after_adopt_accepts_replaced_table`, `swap_after_adopt_deletes_rows_of_dropped_table` and `resync_after_restore_overwrites_local_column` in `testbed/bugs/adoption`.
+
+## Two finds of an independent test of restores, by a model
+
+**Regression.** An exchange that an operator had made before the first session, and the publisher only afterwards, was reversed without a copy
+(`adoption/early_migration_after_restore_exchanges_columns`). The columns that were matched by name are now marked, and a rename among them whose new names all exist needs a copy.
+
+**A second restore** can give a table the OID of the first, so that outdated attnums counted as valid, and the wrong column was renamed or dropped
+(`adoption/second_restore_alters_wrong_column`). A session now detects a restore by the `xmin` of a marker row, and discards the attnums.
+That misses a dump of an earlier release, and a restore that happens to load the row under its original XID.

@@ -90,6 +90,9 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 		return nil, err
 	}
 	a.catalogLocks.hasRolledBack = false
+	if err = subscriberStore.InvalidateRestoredColumns(ctx); err != nil {
+		return nil, err
+	}
 	if err = a.files.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID); err != nil {
 		return nil, err
 	}

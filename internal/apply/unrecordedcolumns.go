@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
@@ -52,7 +53,7 @@ func recordColumns(ctx context.Context, subscriberStore *store.Store, client *pr
 	for _, table := range tables {
 		source := sources[table.TableName]
 		if numbers := matchColumnNames(table, source); len(numbers) > 0 && !isAwaitingCopy(state, table.TableName) {
-			statements = append(statements, subscriberStore.ID.GetColumnNumbersSQL(table.OID, source.OID, numbers))
+			statements = append(statements, subscriberStore.ID.GetColumnNumbersSQL(table.OID, source.OID, numbers), store.GetNameMatchSQL(table.OID, slices.Max(table.ColumnNumbers)))
 		} else {
 			isOmitted[table.OID] = true
 		}
@@ -95,7 +96,21 @@ func (e columnEditor) recordUnrecordedColumns() error {
 		table := e.catalog.Tables[change.Before.Table.Name]
 		if numbers := table.ListUnrecordedColumns(change, e.mode != config.SchemaChangesNone); len(numbers) > 0 {
 			err = typeEditor(e).commitSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers))
+		} else if table.Follows(change.GetTableOID()) {
+			err = e.requireUnambiguousRenames(change, table)
 		}
 	}
 	return err
+}
+
+// requireUnambiguousRenames requests a copy if an operator may have renamed the columns before recordColumns matched their names.
+func (e columnEditor) requireUnambiguousRenames(change *schema.TableChange, table *ddl.Table) error {
+	lastNumber := table.FindLastAmbiguousColumn(change)
+	if lastNumber == 0 || change.Rows != schema.RowsKept {
+		return nil
+	}
+	if isMatched, err := e.store.IsMatchedByName(e.sessionContext, store.ColumnID{Table: table.OID, Number: lastNumber}); !isMatched {
+		return err
+	}
+	return e.requestCopy(change, "columns were renamed, and the adopted or restored subscriber has had both their former and their new names")
 }

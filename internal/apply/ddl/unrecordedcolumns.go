@@ -36,3 +36,19 @@ func (t *Table) ListUnrecordedColumns(change *schema.TableChange, mayExchangeNam
 	}
 	return numbers
 }
+
+// FindLastAmbiguousColumn returns the highest number among the columns that change renames and those that have their new names.
+// It returns 0 if one of those names is free or that of a dropped column, which shows that t lacks the renames.
+func (t *Table) FindLastAmbiguousColumn(change *schema.TableChange) (lastNumber int16) {
+	for _, after := range change.After.Table.Columns {
+		if before := findEarlierColumn(change, after); before != nil && before.Name != after.Name {
+			column, occupant := t.findCounterpart(change.GetTableOID(), before.Number, before.Name), t.FindColumn(after.Name)
+			if occupant == nil || occupant.IsDropped || DropsColumn(change, after.Name) {
+				return 0
+			} else if column != nil && column != occupant {
+				lastNumber = max(lastNumber, column.Number, occupant.Number)
+			}
+		}
+	}
+	return lastNumber
+}

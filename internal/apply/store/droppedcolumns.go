@@ -16,6 +16,8 @@ const (
 	droppedSourceNumber  = -3
 	triggerConsentNumber = -4
 	unlistedSourceNumber = -5
+	nameMatchNumber      = -7
+	restoreMarkerNumber  = -8
 )
 
 // GetSourceDropSQL returns the statement that records that a column of one table no longer receives values. The

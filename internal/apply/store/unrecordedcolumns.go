@@ -35,3 +35,33 @@ func (s *Store) ListRestoredColumns(ctx context.Context, table, publisherTable p
 		WHERE subscription_id = $1 AND table_oid = $2::oid AND publisher_oid = $3 AND recorded_oid <> $2)`, s.ID, table, publisherTable).Scan(&numbers)
 	return numbers, err
 }
+
+// GetNameMatchSQL returns the statement that records that the columns of table up to lastNumber were matched only by their names.
+func GetNameMatchSQL(table pg.OID, lastNumber int16) string {
+	return GetExpressionConsentSQL(table, SourceExpression{Number: nameMatchNumber, OID: pg.OID(lastNumber)})
+}
+
+// IsMatchedByName reports whether a statement of GetNameMatchSQL has covered column.
+func (s *Store) IsMatchedByName(ctx context.Context, column ColumnID) (isMatched bool, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgfanout.former_columns WHERE table_oid = $1 AND source_attnum = $2 AND source_oid >= $3)",
+		column.Table, nameMatchNumber, pg.OID(column.Number)).Scan(&isMatched)
+	return isMatched, err
+}
+
+// InvalidateRestoredColumns discards the recorded attnums of all subscriptions after a dump and restore, which can give a table its former OID
+// with other attnums. A marker row has the XID that inserted it, and gets another xmin only from a restore.
+func (s *Store) InvalidateRestoredColumns(ctx context.Context) error {
+	const isMarker = "table_oid = 0 AND source_attnum = $1"
+	var isCurrent bool
+	err := s.Conn.QueryRow(ctx, "SELECT bool_and(xmin::text = source_oid::text) IS TRUE FROM pgfanout.former_columns WHERE "+isMarker, restoreMarkerNumber).Scan(&isCurrent)
+	if isCurrent || err != nil {
+		return err
+	}
+	_, err = s.Conn.Exec(ctx, `WITH restored AS (DELETE FROM pgfanout.former_columns WHERE `+isMarker+` AND xmin::text <> source_oid::text RETURNING 1),
+		numbers AS (UPDATE pgfanout.replicated_columns SET recorded_oid = 0 WHERE EXISTS (TABLE restored) AND recorded_oid = table_oid),
+		histories AS (DELETE FROM pgfanout.former_columns WHERE EXISTS (TABLE restored) AND table_oid <> 0),
+		creations AS (DELETE FROM pgfanout.created_columns WHERE EXISTS (TABLE restored)),
+		enums AS (DELETE FROM pgfanout.source_enums WHERE EXISTS (TABLE restored))
+		INSERT INTO pgfanout.former_columns (table_oid, attnum, source_attnum, source_oid) VALUES (0, 0, $1, pg_current_xact_id()::xid::text::oid)`, restoreMarkerNumber)
+	return err
+}
