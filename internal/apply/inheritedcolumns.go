@@ -112,8 +112,8 @@ func (e *ddlRunner) readColumnRetention(removal *ddl.ColumnRemoval) (map[pg.OID]
 
 // listRetiredColumnReceivers returns the tables at or below rootSQL that published a retired column before the entry, and have not dropped it since.
 func (e *ddlRunner) listRetiredColumnReceivers(rootSQL, column string) ([]schema.TableName, error) {
-	if e.getSettings().Generation == 0 { // a resync may have skipped any drop
-		return nil, nil
+	if e.getSettings().Generation == 0 { // a resync has no position
+		return e.store.ListColumnReceivers(e.sessionContext, rootSQL, column)
 	}
 	names, err := e.store.ListTablesWithoutSourceDrop(e.sessionContext, rootSQL, column)
 	if len(names) == 0 {

@@ -36,7 +36,7 @@ func TestSubscriberContinuesAfterMajorUpgrade(t *testing.T) {
 			subscriber.Server = destination
 			delete(s.conns, "s>")
 			s.runSteps("subscriber_role applier", "p> ALTER TYPE state ADD VALUE 'paid'", "p> UPDATE item SET state = 'paid'", "start", "converge",
-				"expect SELECT (SELECT count(*) FROM pgfanout.former_columns) + count(*) FROM pgfanout.created_columns => "+test.expectedRecordCount)
+				"expect SELECT (SELECT count(*) FROM pgfanout.former_columns WHERE source_attnum IN (-7, -8) IS NOT TRUE) + count(*) FROM pgfanout.created_columns => "+test.expectedRecordCount)
 		})
 	}
 }
