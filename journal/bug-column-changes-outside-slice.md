@@ -10,18 +10,18 @@ not fit, and after `DROP NOT NULL` on PostgreSQL 18. Leaves that returned in pla
 **Fix.** The applier derives the missed change from `pgfanout.departures`, and runs it before it detaches any returning partition, so that parents change too. The relay tells
 which numbers are dropped instead of unlisted, and sends the `NOT NULL` columns of PostgreSQL 18 in a form that creates nothing. A root that gives way to its partitions gets a record too. A partition's column counts as replicated if its root's is.
 
-A conversion runs only if it preserves the stored values. It, and a drop under `"all"`, are omitted if a view or a privilege prevents them; requiring them would stop tables
-whose rows fit. Nothing is dropped from a tree that the subscriber has written, or altered in a parent that the table has left.
+It follows renames and dropped constraints. A drop under `"all"` is omitted if a view or a privilege prevents it, if the subscriber has written the tree, or if that has a
+descendant which the publisher does not list as a partition. The first version lacked the last condition, and erased a column of a detached sibling (`returning_sibling_drops_column_of_detached_partition`).
 
-A column that cannot receive the new type at all is converted without its values, like one that the applier has created.
-
-**Faults of the first version.** A rewritten partition below a retired root counted as written by the subscriber. Inspecting the tree for each leaf was quadratic.
+**Failed attempt: new types.** The first version converted a column at the return if that preserved its values, and otherwise emptied the table. An independent test of tables, by a model, showed that this shifted timestamps
+before the copy, and permanently in kept rows; hid rows that the subscriber had written; emptied a table whose copy was then canceled; and left side effects of an omitted conversion.
+It had only replaced a visible stop, so it was undone. Those scripts are in `definitions`.
 
 **Rejected.** Exempting a dropped column from the check of unpublished values under `"additive"`. They exist nowhere else and could pass to reused keys, so a changed row still needs `resync --table`.
 
 **Open**, each with a script in `definitions`, and each a visible stop:
 
-- `returning_table_stops_at_incompatible_type`, below an unpublished parent, whose other partitions have no new values, and for a former type that rejects only some values. Emptying the latter would disturb tables whose rows fit.
+- `returning_table_stops_at_incompatible_type`, for a column that the applier has not created, or of a parent.
 - `returning_leaf_stops_after_rename_in_root`. A leaf's column numbers need not be those of its root, and a guess could overwrite retired values. No fix was tried.
 - `returning_leaf_stops_after_restore`. A restore replaces every `xmin`, the only proof that the subscriber has not written the table. No fix was tried.
 

@@ -17,7 +17,7 @@ the publisher's values, because the copy refuses later rows. Those stay with the
 
 **Cost.** A new table of the store with a row for each departure, and an optional field of the protocol.
 
-## The omitted values passed to other rows (partly open)
+## The omitted values passed to other rows (open)
 
 **Found by** an independent test of schema changes, by a model (`definitions/narrower_column_list_moves_unlisted_values`); 0.3.0 has it too.
 
@@ -26,10 +26,5 @@ the publisher's values, because the copy refuses later rows. Those stay with the
 **Rejected.** A stop at any changed row is the bug above, and NULL in every changed row would discard values after each plain UPDATE. Comparing with the publisher's
 values would disclose a column outside the slice.
 
-**Fix.** The copy stops on evidence: the published columns outside the key identify one stored and one new row, their keys differ, and one of those keys would pass a value on.
-
-**Open.** Rows that also changed those columns, or share them with others, leave no evidence (`VARIANT=updated`).
-
-**Test.** That script, and a scenario in `returning_columns.txt`, which runs the remedy.
-
-**Cost.** One more sort of both versions of such a table. Two rows that exchange all their other published values need `resync --table` too.
+**Failed attempt.** The copy stopped if the published columns outside the key identified one stored and one new row with different keys. An independent test of tables, by a model, showed
+that a plain UPDATE of a counter has that effect too (`definitions/updated_counter_stops_returning_table`), so the check was removed. It also missed rows that had changed those columns (`VARIANT=updated`).

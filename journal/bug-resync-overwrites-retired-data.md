@@ -10,6 +10,7 @@
 and so reconciled, which renames that column. Neither a renamed retired column nor a newly published one counts as subscriber-only in the checks of a copy; for a partition, that caused a false stop.
 
 **Limit.** An object that was also dropped in the skipped range has never been retired, and is replaced. A restored publisher has other OIDs too, so saving every such table could double the database.
+The retired column of an inheritance parent is replaced too if a child still receives it.
 
 **Test.** That script, and `reused_names.txt`.
 

@@ -2,14 +2,13 @@ package apply
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
-	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -48,41 +47,30 @@ func (e tableClaimer) readMissedChange(change *schema.TableChange, table *ddl.Ta
 	return missed, err
 }
 
-// retiredTree is the result of inspectRetiredTables.
-type retiredTree struct {
-	unwrittenOIDs []pg.OID
-	isWritten     bool
-}
-
-// followMissedColumns drops, renames and converts the columns of returning tables. It precedes the detachment of
+// followMissedColumns drops and renames the columns of returning tables. It precedes the detachment of
 // returning partitions, so that their parents change with them.
 func (e columnEditor) followMissedColumns(changes []*missedChange) error {
-	trees := map[pg.OID]retiredTree{}
+	mayDropByRoot := map[pg.OID]bool{}
 	for _, change := range changes {
 		e.catalog = nil
-		if err := (columnEditor{e.selectChanges(change.TableChange)}).followMissedChange(change, trees); err != nil {
-			return err
-		}
-	}
-	for _, tree := range trees {
-		if err := tableClaimer(e).renewRetirements(tree.unwrittenOIDs); err != nil {
+		if err := (columnEditor{e.selectChanges(change.TableChange)}).followMissedChange(change, mayDropByRoot); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// followMissedChange adds the root of the table to trees before the first statement.
-func (e columnEditor) followMissedChange(change *missedChange, trees map[pg.OID]retiredTree) error {
+// followMissedChange caches the result of mayDropFromTree in mayDropByRoot.
+func (e columnEditor) followMissedChange(change *missedChange, mayDropByRoot map[pg.OID]bool) error {
 	table, err := e.readTable(change.TableChange)
 	if !table.Follows(change.GetTableOID()) {
 		return err
 	}
-	steps := []func(*ddl.Generator, *schema.TableChange){(*ddl.Generator).DropMissedColumns, (*ddl.Generator).RenameColumns, (*ddl.Generator).ConvertMissedColumns}
+	var hasDrop bool
 	generator, err := e.generateStatements(func(g *ddl.Generator) {
-		for _, step := range steps {
-			step(g, change.TableChange)
-		}
+		g.DropMissedColumns(change.TableChange)
+		hasDrop = g.Statements != nil
+		g.RenameColumns(change.TableChange)
 	})
 	if err != nil || generator.Statements == nil {
 		return err
@@ -95,45 +83,39 @@ func (e columnEditor) followMissedChange(change *missedChange, trees map[pg.OID]
 	if count := len(table.AncestorOIDs); count > 0 {
 		rootOID = table.AncestorOIDs[count-1]
 	}
-	tree, isInspected := trees[rootOID]
-	if err == nil && !isInspected {
-		tree.unwrittenOIDs, tree.isWritten, err = tableClaimer(e).inspectRetiredTables(rootOID)
-		trees[rootOID] = tree
+	if _, isKnown := mayDropByRoot[rootOID]; err == nil && hasDrop && !isKnown {
+		mayDropByRoot[rootOID], err = e.mayDropFromTree(rootOID)
 	}
-	dropCount := 1 + len(table.Ancestors) // an inheritance child keeps a column that it also defines itself
-	if tree.isWritten {
-		dropCount = 0
+	if err == nil && mayDropByRoot[rootOID] {
+		err = e.runRequired(func(g *ddl.Generator) { g.DropMissedColumns(missed) })
 	}
-	for _, step := range slices.Concat(slices.Repeat(steps[:1], dropCount), steps[1:]) {
-		if err == nil {
-			err = e.runRequired(func(g *ddl.Generator) { step(g, missed) })
-		}
-	}
-	if err != nil || tree.isWritten {
+	if err != nil {
 		return err
 	}
-	return e.claimUnconvertedColumns(missed)
+	return e.runRequired(func(g *ddl.Generator) { g.RenameColumns(missed) })
 }
 
-// claimUnconvertedColumns records the columns that still have a former type, and cannot receive the new values, as created by the
-// applier. The table's own change then converts them without their values. Nothing would convert an unpublished parent too.
-func (e columnEditor) claimUnconvertedColumns(missed *schema.TableChange) error {
-	table, err := e.readTable(missed)
-	publishedAncestors := slices.DeleteFunc(e.schema.listAncestors(missed.GetTableOID()), func(parent *parentTable) bool { return !parent.change.Parent.IsPublished })
-	if err != nil || table.IsPartition && len(publishedAncestors) < len(table.Ancestors) {
-		return err
+// mayDropFromTree reports whether the message lists each descendant of a table as a partition of that tree, and the subscriber
+// has written none. Any other descendant may still have the column on the publisher.
+func (e columnEditor) mayDropFromTree(rootOID pg.OID) (bool, error) {
+	root, err := tableDetacher(e).readTableByOID(rootOID)
+	if root == nil {
+		return false, err
 	}
-	after := missed.After.Table
-	for _, conversion := range e.catalog.ListMissedConversions(missed) {
-		err = target.CheckColumnType(e.sessionContext, e.store.Conn, after, after.FindColumn(conversion.After.Name))
-		if failure.HasCode(err, failure.CodeSubscriberSchema) {
-			err = e.store.AddCreatedColumns(e.sessionContext, table.OID, conversion.Column.Number-1, conversion.Column.Number)
-		}
-		if err != nil {
-			return err
+	descendants, err := e.readDescendants(rootOID)
+	unlisted := maps.Clone(descendants)
+	for _, change := range e.messageChanges {
+		for _, partition := range change.Partitions {
+			if change.After != nil && (partition.Parent == root.Name || descendants[partition.Parent].OID != 0) {
+				delete(unlisted, partition.Name)
+			}
 		}
 	}
-	return nil
+	if err != nil || len(unlisted) > 0 {
+		return false, err
+	}
+	_, isWritten, err := tableClaimer(e).inspectRetiredTables(rootOID)
+	return !isWritten && err == nil, err
 }
 
 // selectUnsharedColumns removes from missed the columns that a former parent shares, or another table of the slice, whose own changes maintain them.

@@ -210,16 +210,12 @@ func (e tableClaimer) listUnwrittenTables() (oids []pg.OID, err error) {
 	return oids, nil
 }
 
-const mayBeRewrittenSQL = `
-WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
-SELECT EXISTS (SELECT FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree)) AND relfilenode NOT IN (0, oid) AND age(xmin) <= 0)`
-
 // renewRetirements retires those results of listUnwrittenTables again whose rows the message has changed.
 func (e tableClaimer) renewRetirements(oids []pg.OID) error {
 	for _, oid := range oids {
 		// hasLaterRows misses the rows of the current transaction until a later one has ended.
 		var mayBeRewritten bool
-		if err := e.store.Conn.QueryRow(e.sessionContext, mayBeRewrittenSQL, oid).Scan(&mayBeRewritten); err != nil {
+		if err := e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1 AND relfilenode NOT IN (0, oid) AND age(xmin) <= 0)", oid).Scan(&mayBeRewritten); err != nil {
 			return err
 		}
 		if hasRows, err := e.hasLaterRows(oid); err != nil {

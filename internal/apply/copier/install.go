@@ -226,8 +226,7 @@ func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Tabl
 		saved := table.departure.SavedColumns
 		return strings.Trim(generator.WithoutColumns(saved).GetSuccessionCheckSQL(rows)+";"+generator.GetSavedRowDeletionSQL(rows, saved), ";")
 	case history.IsRetired:
-		unlisted := table.listNewlyUnlistedColumns()
-		return strings.Trim(generator.WithoutColumns(unlisted).GetSuccessionCheckSQL(rows)+";"+generator.GetMovedKeyCheckSQL(rows, parseDefinition(table.plan), unlisted), ";")
+		return generator.WithoutColumns(table.listNewlyUnlistedColumns()).GetSuccessionCheckSQL(rows)
 	case r.tracksKeys && hasLocalColumns && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
 		return generator.GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
 	}

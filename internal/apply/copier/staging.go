@@ -264,8 +264,19 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 		return err
 	}
 	// The Copy entry reconciles an unmapped table, and so gives a retired column another name.
-	if l.Policy.IsInitial && slices.ContainsFunc(history.RetiredColumns, func(name string) bool { return source.FindColumn(name) >= 0 }) {
-		table.setDestination(nil)
+	for _, name := range history.RetiredColumns {
+		if !l.Policy.IsInitial || source.FindColumn(name) < 0 {
+			continue
+		}
+		var receivers []schema.TableName // an inheritance child can keep the column, and so its name
+		if history.HasChildren {
+			if receivers, err = (&store.Store{ID: l.Policy.StoreID, Conn: l.Conn}).ListTablesWithoutSourceDrop(ctx, source.Name.Quote(), name); err != nil {
+				return err
+			}
+		}
+		if len(receivers) == 0 {
+			table.setDestination(nil)
+		}
 	}
 	if table.isSuccessorOf(history) && table.trackedColumns == nil { // a table with other columns may take the name
 		table.trackedColumns = target.ListTrackedColumns(source, parseDefinition(plan), nil)

@@ -136,14 +136,10 @@ func (c Conversion) formatClause() string {
 
 // ConvertLosslessly performs the conversions that preserve every value.
 func (g *Generator) ConvertLosslessly(change *schema.TableChange) {
-	g.convertLosslessly(change, g.Catalog.ListConversions(change))
-}
-
-func (g *Generator) convertLosslessly(change *schema.TableChange, conversions []Conversion) {
 	clauses := map[string][]string{} // by owner; one statement rewrites the table once
 	subjects := map[string]Subject{}
 	newColumns := map[string][]schema.Column{}
-	for _, conversion := range conversions {
+	for _, conversion := range g.Catalog.ListConversions(change) {
 		if using, isLossless := conversion.getLosslessUsing(change); isLossless && !g.Catalog.isUnverifiableKey(change, conversion.After) {
 			column := conversion.Column
 			g.createTypes(change.After, conversion.After)

@@ -3,24 +3,17 @@ package ddl
 import (
 	"slices"
 
-	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/schema"
 )
 
 // The methods of this file take the result of schema.TableChange.CompareWithEarlier for a table that returns to the slice.
 // Its copy follows, and replaces the values of all published columns.
 
-const (
-	classDataException   = "22"
-	stateNotPrerequisite = "55000"
-	stateRaised          = "P0001"
-)
-
-// HasMissedColumnChange reports whether change drops, renames or converts a column.
+// HasMissedColumnChange reports whether change drops or renames a column.
 func HasMissedColumnChange(change *schema.TableChange) bool {
 	return len(change.DroppedColumns) > 0 || slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool {
 		before := findEarlierColumn(change, after)
-		return before != nil && before.Name != after.Name || hasChangedType(change, after)
+		return before != nil && before.Name != after.Name
 	})
 }
 
@@ -60,40 +53,6 @@ func (g *Generator) DropMissedColumns(change *schema.TableChange) {
 		if index := after.FindColumn(column.Name); index < 0 || !change.IsColumnNew(after.Columns[index].Number) && isLeftover(change, table, column) {
 			g.followDrop(table, column)
 			g.Statements[len(g.Statements)-1].IgnoredStates = []string{classAccessRuleViolation, stateDependentObjects}
-		}
-	}
-}
-
-// ListMissedConversions is ListConversions for the counterparts of the columns of Before.
-func (c *Catalog) ListMissedConversions(change *schema.TableChange) []Conversion {
-	table := c.Tables[change.After.Table.Name]
-	return slices.DeleteFunc(c.ListConversions(change), func(conversion Conversion) bool {
-		return !slices.ContainsFunc(change.Before.Table.Columns, func(before schema.Column) bool {
-			return table.findCounterpart(change.GetTableOID(), before.Number, before.Name) == conversion.Column || before.Number == conversion.After.Number
-		})
-	})
-}
-
-// ConvertMissedColumns converts each column whose stored values the new type preserves. The others stay as they are, as do
-// those that the subscriber's objects use, because the former type may well hold the new values. It follows RenameColumns.
-func (g *Generator) ConvertMissedColumns(change *schema.TableChange) {
-	for _, conversion := range g.Catalog.ListMissedConversions(change) {
-		column := conversion.Column
-		switch _, isLossless := conversion.getLosslessUsing(change); {
-		case !column.IsCreated && !change.IsColumnNew(conversion.After.Number) && // no later step converts it, and it holds every value
-			(column.TypeOID == datum.TextOID || column.isWiderThan(conversion.After) || g.Catalog.hasBaseTypeOf(column, conversion.After)):
-		case isLossless:
-			g.convertLosslessly(change, []Conversion{conversion})
-		default:
-			g.ConvertEmptyColumn(change, conversion)
-		}
-	}
-	for index := range g.Statements {
-		if statement := &g.Statements[index]; statement.IsConversion {
-			statement.IsConversion = false // no dependent object is dropped for it
-			statement.IgnoredStates = []string{
-				classAccessRuleViolation, classDataException, classIntegrityViolation, stateDependentObjects, stateNotSupported, stateNotPrerequisite, stateRaised,
-			}
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
-	"pgfanout/internal/format/schema"
 )
 
 // The statements of this file precede a merge after the publisher has replaced a table or a partition, or after a table
@@ -45,37 +44,6 @@ func (t CopyGenerator) formatDifferenceCheck(rows string, cause *failure.Error) 
 	return t.ConfineBulkStatement(func(rows ...string) string {
 		return fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s t WHERE %s EXCEPT SELECT %s FROM %s s) missing", t.GetRaiseSQL(cause.WithTable(t.Source.Name)),
 			pg.FormatRowDigest(t.formatAllColumns("t.%[1]s")), t.name, t.formatLocalValueCondition(), pg.FormatRowDigest(t.formatAllColumns("s.%[1]s::%[5]s")), rows[0])
-	}, rows)
-}
-
-// GetMovedKeyCheckSQL returns a statement that fails if a merge would evidently give a value of the named columns to another row, or "".
-// That is so if the published columns outside the key identify one stored row and one of rows, and those have different keys.
-func (t CopyGenerator) GetMovedKeyCheckSQL(rows string, definition *schema.Definition, names []string) string {
-	t = t.selectUnpublishedColumns(names, true)
-	pairing := newMerge(t, rows, definition, false)
-	keyColumns := slices.Concat(pairing.keyColumns, pairing.extraColumns)
-	var otherColumns []int
-	for index := range t.Columns {
-		if !slices.Contains(keyColumns, index) {
-			otherColumns = append(otherColumns, index)
-		}
-	}
-	if len(t.checkedColumns) == 0 || len(keyColumns) == 0 || len(otherColumns) == 0 {
-		return ""
-	}
-	formatDigests := func(format string) string {
-		return pg.FormatRowDigest(t.formatColumns(keyColumns, format, ", ")) + " AS key, " + pg.FormatRowDigest(t.formatColumns(otherColumns, format, ", ")) + " AS digest"
-	}
-	cause := failure.New(failure.CodeCopyRequired, "rows have taken the keys of others while it was unpublished, and would receive their values of the columns "+
-		"that the column list now omits; "+pairingRemedy).WithTable(t.Source.Name)
-	return t.ConfineBulkStatement(func(rows ...string) string {
-		// It has no join, which the server could perform as a nested loop.
-		return fmt.Sprintf(`WITH stored AS MATERIALIZED (SELECT %s, %s AS has_value FROM %s t), staged AS MATERIALIZED (SELECT %s FROM %s s),
-			counted AS (SELECT key, digest, pg_catalog.count(*) OVER same AS row_count, pg_catalog.sum(side) OVER same AS staged_count
-				FROM (SELECT key, digest, 0 AS side FROM stored UNION ALL SELECT key, digest, 1 FROM staged) sides WINDOW same AS (PARTITION BY digest)),
-			moved AS (SELECT key FROM counted WHERE row_count = 2 AND staged_count = 1 GROUP BY key, digest HAVING pg_catalog.count(*) = 1)
-			SELECT %s FROM (TABLE moved INTERSECT SELECT key FROM stored WHERE has_value INTERSECT SELECT key FROM staged) mispaired`,
-			formatDigests("t.%[1]s"), t.formatLocalValueCondition(), t.name, formatDigests("s.%[1]s::%[5]s"), rows[0], t.GetRaiseSQL(cause))
 	}, rows)
 }
 
