@@ -262,7 +262,7 @@ func (e tableNamer) canRenameOver(change *schema.TableChange, occupant, renamed 
 		return false, nil
 	}
 	err = e.store.Conn.QueryRow(e.sessionContext, `SELECT renamed.relowner = occupant.relowner AND coalesce(renamed.relacl, '{}') @> coalesce(occupant.relacl, '{}')
-			AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal)
+			AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal) AND NOT `+hasColumnGrantSQL+`
 		FROM pg_class occupant, pg_class renamed WHERE occupant.oid = $1 AND renamed.oid = $2`, occupant.OID, renamed.OID).Scan(&canRename)
 	return canRename, err
 }
@@ -356,6 +356,8 @@ type tableUsage struct {
 	IsCustomized bool
 }
 
+const hasColumnGrantSQL = "EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attacl IS NOT NULL AND NOT attisdropped)"
+
 const tableUsageSQL = `
 WITH marker AS (SELECT tableoid, oid FROM pg_policy WHERE polrelid = $1 AND polname = '` + ddl.InheritedPolicyName + `'),
 dependents AS (
@@ -367,7 +369,7 @@ dependents AS (
 SELECT coalesce((SELECT min(description) FROM dependents), ''), coalesce((SELECT min(description) FROM dependents WHERE is_reader), ''),
 	EXISTS (TABLE dependents) OR relacl IS NOT NULL OR pg_get_userbyid(relowner) <> current_user
 		OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal)
-		OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attacl IS NOT NULL AND NOT attisdropped)
+		OR ` + hasColumnGrantSQL + `
 FROM pg_class WHERE oid = $1`
 
 func (e tableNamer) readUsage(table pg.OID) (tableUsage, error) {
