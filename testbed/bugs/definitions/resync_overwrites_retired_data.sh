@@ -3,17 +3,20 @@
 #   never reuses a retired one).
 # Trigger: the applier has retired a dropped table, or with VARIANT=column a dropped column. The publisher uses the name again while the applier is
 #   stopped, and the operator runs `resync`, as after a lost slot. CONTROL=1 lets the applier receive the DDL before the resync.
+#   With VARIANT=skipped the resync also skips the drop of the table. With VARIANT=parent an inheritance child keeps the dropped column.
 # Effect: the copy silently deletes the retired rows or values, which exist nowhere else. A subscriber-only column of that name would stop it.
 # Cause: the copy of all tables matches by name, although the subscriber's records show a retired object with another OID or attnum of the publisher.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE TABLE t (id int PRIMARY KEY, note text)" "INSERT INTO t VALUES (1, 'former_value')" "CREATE PUBLICATION p FOR TABLES IN SCHEMA public"
-if [ "${VARIANT:-}" = column ]; then
+[ "${VARIANT:-}" != parent ] || query_publisher "CREATE TABLE child (LIKE t INCLUDING ALL); ALTER TABLE child INHERIT t"
+if [ "${VARIANT:-}" = column ] || [ "${VARIANT:-}" = parent ]; then
   removal_sql="ALTER TABLE t DROP note" reuse_sql="ALTER TABLE t ADD note text"
 else
   removal_sql="DROP TABLE t" reuse_sql="CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (2, 'new')"
 fi
 start_replication
+[ "${VARIANT:-}" != skipped ] || reuse_sql="$removal_sql; $reuse_sql" removal_sql=SELECT
 query_publisher "$removal_sql"
 wait_for_subscriber 30 || fail_setup "$removal_sql"
 is_control || stop_applier
