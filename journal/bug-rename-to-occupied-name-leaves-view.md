@@ -10,6 +10,7 @@
 
 **Regression.** An independent test of restores, by a model, ran a rename and a new column of the former name on a restored subscriber first. The repair SQL then
 moved the replicated values away (`column_repair_after_restore_loses_values`). A table without records now requests its copy before it stops, so the copy follows the remedy.
+That SQL still misdirected a view of the renamed column (`column_repair_after_restore_misdirects_view`), so such a stop now names both remedies and has no SQL. It is omitted if a missing former name shows that the migration has run.
 
 **Failed attempt** for a label (228ab895), which remains open. The same stop was undone, because a label has no record: if the operator had renamed it and added the former name again,
 the repair SQL relabeled the replicated rows, and no copy followed (`label_repair_renames_replicated_values`).

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,23 +18,35 @@ import (
 func (e columnEditor) requireNoFormerColumnReaders(change *schema.TableChange) error {
 	table, err := e.readTable(change)
 	for _, rename := range table.ListOccupiedRenames(change) {
-		_, readers, err := e.store.ListColumnReaders(e.sessionContext, rename.Column.GetOwnerColumnID())
+		err := e.checkOccupiedRename(change, table, rename)
+		// The repair SQL would misdirect the readers of an occupant that is the renamed column itself.
+		if _, isRefused := errors.AsType[*failure.Error](err); isRefused && change.Rows == schema.RowsCopied {
+			if _, readers, err := e.store.ListColumnReaders(e.sessionContext, rename.Occupant.GetOwnerColumnID()); err != nil {
+				return err
+			} else if len(readers) > 0 {
+				return failure.New(failure.CodeSubscriberSchema, "the publisher has given its name to the column %q, and the subscriber has both; rename it if it is the subscriber's own, "+
+					"or drop the new column %[1]q if the subscriber has already made that rename", rename.Column.Name).WithTable(table.Name).WithColumn(rename.Occupant.Name)
+			}
+		}
 		if err != nil {
 			return err
 		}
-		if occupant := rename.Occupant; len(readers) > 0 {
-			return failure.New(failure.CodeSubscriberSchema, "the publisher has given its name to the column %q, in which these objects would read outdated values: %s; "+
-				"rename the subscriber's own column, or change those objects", rename.Column.Name, strings.Join(readers, ", ")).WithTable(table.Name).WithColumn(occupant.Name).
-				WithRepairSQL(fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s", occupant.Owner, pg.QuoteIdentifier(occupant.Name),
-					pg.QuoteIdentifier(ddl.FormatSuffixedName(occupant.Name, "local", occupant.Number))))
-		}
-		if change.Rows == schema.RowsCopied && table.IsReplicated { // otherwise reportCopyReason checks this
-			if err = e.requireNoLocalValues(table, rename.Occupant.Name, nil); err != nil {
-				return err
-			}
-		}
 	}
 	return err
+}
+
+func (e columnEditor) checkOccupiedRename(change *schema.TableChange, table *ddl.Table, rename ddl.OccupiedRename) error {
+	_, readers, err := e.store.ListColumnReaders(e.sessionContext, rename.Column.GetOwnerColumnID())
+	if occupant := rename.Occupant; len(readers) > 0 {
+		return failure.New(failure.CodeSubscriberSchema, "the publisher has given its name to the column %q, in which these objects would read outdated values: %s; "+
+			"rename the subscriber's own column, or change those objects", rename.Column.Name, strings.Join(readers, ", ")).WithTable(table.Name).WithColumn(occupant.Name).
+			WithRepairSQL(fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s", occupant.Owner, pg.QuoteIdentifier(occupant.Name),
+				pg.QuoteIdentifier(ddl.FormatSuffixedName(occupant.Name, "local", occupant.Number))))
+	}
+	if err != nil || change.Rows != schema.RowsCopied || !table.IsReplicated { // reportCopyReason checks a table that keeps its rows
+		return err
+	}
+	return e.requireNoLocalValues(table, rename.Occupant.Name, nil)
 }
 
 // requireNoRestoredRename refuses a resync that has skipped the rename of one of restoredNumbers, the columns that table received

@@ -12,7 +12,7 @@ func (t *Table) ListOccupiedRenames(change *schema.TableChange) (renames []Occup
 			column, occupant := t.findCounterpart(change.GetTableOID(), before.Number, before.Name), t.FindColumn(after.Name)
 			// Without a record, an operator may have renamed the column and added another, so only a copy makes a remedy safe.
 			_, isRecorded := t.Records[change.GetTableOID()][before.Number]
-			if column != nil && occupant != nil && !t.IsColumnReplicated(occupant) && (isRecorded || change.Rows == schema.RowsCopied) {
+			if column != nil && occupant != nil && !t.IsColumnReplicated(occupant) && (isRecorded || change.Rows == schema.RowsCopied && t.HasAllColumns(change.Before.Table)) {
 				renames = append(renames, OccupiedRename{column, occupant})
 			}
 		}

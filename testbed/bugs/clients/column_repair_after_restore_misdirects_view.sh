@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Promise: D12 (DDL that the subscriber already has is skipped), D4 (local objects keep their meaning).
+# Trigger: between the dump and restore of a subscriber and its first applier, both servers rename a column and give its name to another one.
+#   CONTROL=1 omits the restore.
+# Effect: the subscription stops. After the repair SQL the table is correct, but a view permanently reads the wrong columns, and `wait` succeeds.
+# Cause: in a copy, ListOccupiedRenames (internal/apply/ddl/occupiednames.go) takes the renamed column without a record for a subscriber-only one.
+. "$(dirname "$0")/../lib.sh"
+restore_subscriber() {
+  "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$SUBSCRIBER_PORT")" &&
+    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
+    query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
+}
+has_settled() { wait_for_subscriber 1 || has_state blocked; }
+# apply_repair_sql runs the repair SQL of a stop, and ends the script if the subscription stays stopped.
+apply_repair_sql() {
+  wait_until 25 has_settled || fail_setup "neither current nor blocked"
+  local repair_sql; repair_sql=$(get_status_field failure.repair_sql)
+  [ "$repair_sql" = null ] || { echo "repair SQL: $repair_sql"; query_subscriber "$repair_sql"; }
+  wait_for_subscriber 20 || { echo "explicit stop: $(print_status)"; exit_with_result; }
+}
+has_relay_reached_lsn() { has_result "$PUBLISHER_PORT" "SELECT '$("$PGFANOUT" status --json | jq -r '.relays[0].end_lsn')'::pg_lsn >= '$1'" t; }
+start_servers
+query_both "CREATE TABLE item (id int PRIMARY KEY, price int, new_price int)" "CREATE VIEW prices AS TABLE item"
+query_publisher "INSERT INTO item VALUES (1, 10, 20)" "CREATE PUBLICATION p FOR TABLE item"
+start_replication
+stop_applier
+is_control || restore_subscriber
+query_both "ALTER TABLE item RENAME price TO former_price" "ALTER TABLE item RENAME new_price TO price"
+wait_until 20 has_relay_reached_lsn "$(query_publisher "SELECT pg_current_wal_lsn()")" || fail_setup "the relay lacks the migration"
+start_applier
+apply_repair_sql
+actual=$(query_subscriber "TABLE prices")
+[ "$actual" = "1|10|20" ] || record_fault "view prices: expected 1|10|20, actual $actual; $(print_status)"
+exit_with_result
