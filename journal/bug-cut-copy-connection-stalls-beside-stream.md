@@ -6,7 +6,7 @@
 
 **Cause.** The monitor looked for silence only in the session as a whole. Writers of the stream wait for each other, so that suffices for them. None waits for a copy's writer.
 
-**Fix.** The same rule also applies to each writer of a copy (`internal/apply/silence.go`). Its timeout doubles with each restart until the copy commits.
+**Fix.** The same rule also applies to each writer of a copy (`internal/apply/silence.go`). Its timeout grows with each restart until the copy commits.
 The connection on which a copy creates its tables and records is not covered.
 
 **Test.** That script, which failed before the fix, with a cut link and with a stopped backend.

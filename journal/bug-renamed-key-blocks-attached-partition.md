@@ -12,3 +12,5 @@ and so did the repair SQL. If another column took the former name, the copy comp
 **Test.** `trees/renamed_key_blocks_attached_partition.sh`, with the variant `swap`.
 
 **Cost.** None.
+
+An independent test of this fix, by a model, found that it also renamed the keys of a partition that had left its root (`trees/renamed_key_blocks_detached_partition`). A member that the entry changes under its own name is now left alone.

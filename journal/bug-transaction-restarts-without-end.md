@@ -11,3 +11,5 @@
 **Test.** The three scripts.
 
 **Cost.** None.
+
+`applier/slow_link_never_passes_transaction` later failed once under load: with a doubled timeout it needed three attempts, and about 70 of its 90 s. The timeout now grows fourfold, up to the same limit.

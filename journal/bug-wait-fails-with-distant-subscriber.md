@@ -6,8 +6,10 @@
 
 **Cause.** The new check of the configured database allowed 3 s for all its queries.
 
-**Fix.** They have 30 s, and end 3 s after the wait's own timeout.
+**Fix.** They have five times the timeout of the connection. That passed at round trips of 250 to 700 ms.
+
+**Failed attempt.** Ending them 3 s after the wait's own timeout still failed a short `--timeout` (`cutover/short_wait_fails_with_distant_subscriber`).
 
 **Test.** That script, which failed before the fix.
 
-**Cost.** None.
+**Cost.** A subscriber that accepts the connection and then hangs delays `wait` by up to 15 s beyond its timeout.

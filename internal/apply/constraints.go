@@ -64,17 +64,20 @@ func (s *schemaState) trackChange(change *schema.TableChange) *changedTable {
 		changed = &changedTable{change: *change}
 		s.changedTables[change.GetTableOID()] = changed
 	}
-	changed.renameMemberColumns(change.After.Table)
+	changed.renameMemberColumns(change.After.Table, s.changedTables)
 	changed.change.After = change.After
 	changed.awaitsFirstCopy = changed.awaitsFirstCopy || change.Before == nil && change.Rows == schema.RowsCopied
 	return changed
 }
 
 // renameMemberColumns gives the columns of members their names in root, the successor of change.After, and removes those that it lacks.
-// A partition has the column names of its root, but its own column numbers.
-func (c *changedTable) renameMemberColumns(root *schema.Table) {
+// A partition has the column names of its root, but its own column numbers. One that is in targets has left the root.
+func (c *changedTable) renameMemberColumns(root *schema.Table, targets map[pg.OID]*changedTable) {
 	previous := c.change.After.Table
 	for index, member := range c.members {
+		if targets[member.GetTableOID()] != nil {
+			continue
+		}
 		table := new(*member.After.Table)
 		table.Columns = nil
 		for _, column := range member.After.Table.Columns {

@@ -38,12 +38,12 @@ func (c *silenceCounter) observeCounts(responseCount, awaitCount int64) bool {
 	return true
 }
 
-// recordCheck fails at the timeout. Buffers hide the progress of a slow link, so each further attempt has twice the time.
+// recordCheck fails at the timeout. Buffers hide the progress of a slow link, so each further attempt has four times as long.
 func (c *silenceCounter) recordCheck(isWorking bool, restartCount *int) error {
 	if c.idleCheckCount++; isWorking {
 		c.idleCheckCount = 0
 	}
-	if timeout := stallTimeout << min(*restartCount, maxSilenceDoublingCount); c.idleCheckCount > int(timeout/confirmInterval) {
+	if timeout := stallTimeout << min(*restartCount*2, maxSilenceDoublingCount); c.idleCheckCount > int(timeout/confirmInterval) {
 		*restartCount++
 		return fmt.Errorf("a connection to the subscriber has been silent for %s", timeout)
 	}
@@ -56,13 +56,19 @@ func (m *monitor) checkStall(ctx context.Context) error {
 		m.restarts.stagingSilenceCount = 0
 	}
 	var waiting []*stagingActivity
+	isStaging := map[int64]bool{}
+	streamAwaitCount := m.activity.awaitCount.Load()
 	for _, stored := range m.activity.stagingWriters.Range {
-		if writer := stored.(*stagingActivity); writer.silence.observeCounts(writer.responseCount.Load(), writer.awaitCount.Load()) {
+		writer := stored.(*stagingActivity)
+		awaitCount := writer.awaitCount.Load()
+		isStaging[writer.pid] = true
+		streamAwaitCount -= awaitCount
+		if writer.silence.observeCounts(writer.responseCount.Load(), awaitCount) {
 			waiting = append(waiting, writer)
 		}
 	}
-	isSessionWaiting := m.silence.observeCounts(m.activity.responseCount.Load(), m.activity.awaitCount.Load())
-	if !isSessionWaiting && len(waiting) == 0 {
+	isStreamWaiting := m.silence.observeCounts(m.activity.responseCount.Load(), max(0, streamAwaitCount))
+	if !isStreamWaiting && len(waiting) == 0 {
 		return nil
 	}
 	var workingPIDs []int64
@@ -84,5 +90,6 @@ func (m *monitor) checkStall(ctx context.Context) error {
 	if lsn := m.progress.getAppliedLSN(); lsn != m.restarts.silenceLSN {
 		m.restarts.silenceLSN, m.restarts.silenceCount = lsn, 0
 	}
-	return m.silence.recordCheck(!isSessionWaiting || len(workingPIDs) > 0, &m.restarts.silenceCount)
+	isStreamWorking := slices.ContainsFunc(workingPIDs, func(pid int64) bool { return !isStaging[pid] })
+	return m.silence.recordCheck(!isStreamWaiting || isStreamWorking, &m.restarts.silenceCount)
 }

@@ -73,11 +73,7 @@ func (s *stagingLoader) OpenWriter() (*target.Writer, error) {
 	}
 	own := &stagingActivity{pid: int64(pid)}
 	s.activity.stagingWriters.Store(writer, own)
-	reportProgress := writer.Conn.OnProgress
-	writer.Conn.OnProgress = func() {
-		reportProgress()
-		own.responseCount.Add(1)
-	}
+	writer.Conn.OnProgress = func() { own.responseCount.Add(1) }
 	return writer, nil
 }
 

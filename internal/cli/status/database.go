@@ -17,10 +17,10 @@ import (
 // An applier's report describes the database that it writes. During a move of the subscriber, the file's dsn may name another one.
 
 const (
-	// databaseTimeout limits the connection to a subscriber, and its queries after the end of the wait. It exceeds the time for which a connection waits for a silent host of the DSN.
+	// databaseTimeout limits the connection to a subscriber. It exceeds the time for which a connection waits for a silent host of the DSN.
 	databaseTimeout = 3 * time.Second
-	// positionTimeout limits the queries, which take about 15 round trips.
-	positionTimeout = 30 * time.Second
+	// positionTimeout limits the queries, which take up to four times the round trips of the connection.
+	positionTimeout = 5 * databaseTimeout
 	// maxConcurrentCheckCount limits the connections, because many subscriptions can share a server.
 	maxConcurrentCheckCount = 8
 )
@@ -62,20 +62,19 @@ func (c *Collector) findDatabaseMismatch(ctx context.Context, report *Report, ls
 }
 
 // compareReport updates mismatch. A wait needs no access to the subscriber, so only a readable position contradicts a report.
-func (d *databaseCheck) compareReport(waitCtx context.Context, view relaySlot, lsn pg.LSN) {
+func (d *databaseCheck) compareReport(ctx context.Context, view relaySlot, lsn pg.LSN) {
 	if d.mismatch == nil && (d.isUnreachable || d.verifiedLSN >= max(lsn, 1)) {
 		return
 	}
-	connectCtx, cancelConnect := context.WithTimeout(context.WithoutCancel(waitCtx), databaseTimeout)
+	connectCtx, cancelConnect := context.WithTimeout(ctx, databaseTimeout)
 	defer cancelConnect()
 	conn, err := sqlconn.ConnectSubscriber(connectCtx, d.configured, "pgfanout wait", nil)
 	if d.isUnreachable = err != nil; d.isUnreachable {
 		return
 	}
 	defer sqlconn.Close(conn)
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(waitCtx), positionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, positionTimeout)
 	defer cancel()
-	defer context.AfterFunc(waitCtx, func() { time.AfterFunc(databaseTimeout, cancel) })()
 	state, epoch, err := store.InspectPosition(ctx, conn, d.configured.Name)
 	if err != nil && ctx.Err() != nil {
 		d.mismatch = fmt.Errorf("read the subscriber's position: %w", err)

@@ -118,7 +118,7 @@ func (c *Collector) waitForPosition(ctx context.Context, lsn *pg.LSN, readPublis
 		})
 		interval := pollInterval
 		if pending == nil {
-			pending, interval = c.findDatabaseMismatch(ctx, report, *lsn), databasePollInterval
+			pending, interval = c.findDatabaseMismatch(context.WithoutCancel(ctx), report, *lsn), databasePollInterval
 		}
 		if pending == nil {
 			return nil
