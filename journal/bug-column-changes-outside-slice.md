@@ -28,3 +28,5 @@ It had only replaced a visible stop, so it was undone. Those scripts are in `def
 **Test.** `returning_columns.txt`, `ranges/returning_root_stops_at_dropped_column` and `ranges/returning_table_gets_extra_column`.
 
 **Cost.** A return after such DDL locks the table, scans its tree once more, and can rewrite it.
+
+A second independent test, by a model, found the emptied table too (`definitions/returning_conversion_deletes_rows`).

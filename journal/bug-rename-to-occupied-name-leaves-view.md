@@ -21,3 +21,5 @@ the repair SQL relabeled the replicated rows, and no copy followed (`label_repai
 
 The same tester found two more faults of the undone stop for labels, which `clients/shared_label_repairs_rename_replicated_values` and `clients/label_repair_empties_view_at_reverted_rename` guard against.
 The open bug also affects functions and generated columns (`clients/rename_to_existing_label_leaves_function_stale`).
+
+Also open: a restored subscriber that already has the renames stops (`clients/column_repair_after_restore_misdirects_view`, `VARIANT=no_stop`), which 0.3.0 does not. Dropping the view only led to a second stop.

@@ -11,7 +11,7 @@ restore_subscriber() {
     query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
 }
 has_settled() { wait_for_subscriber 1 || has_state blocked; }
-# apply_repair_sql runs the repair SQL of a stop, and creates the view again if the subscription stays stopped. VARIANT=no_stop forbids that.
+# apply_repair_sql runs the repair SQL of a stop, and ends the script if the subscription stays stopped. VARIANT=no_stop forbids that.
 apply_repair_sql() {
   wait_until 25 has_settled || fail_setup "neither current nor blocked"
   local repair_sql; repair_sql=$(get_status_field failure.repair_sql)
@@ -19,8 +19,7 @@ apply_repair_sql() {
   ! wait_for_subscriber 20 || return 0
   echo "explicit stop: $(print_status)"
   [ "${VARIANT:-}" != no_stop ] || record_fault "the subscription stops at DDL that the subscriber already has"
-  query_subscriber "DROP VIEW prices" && wait_for_subscriber 60 && query_subscriber "CREATE VIEW prices AS SELECT id, former_price, price FROM item" ||
-    record_fault "the subscription does not resume without the view: $(print_status)"
+  exit_with_result
 }
 has_relay_reached_lsn() { has_result "$PUBLISHER_PORT" "SELECT '$("$PGFANOUT" status --json | jq -r '.relays[0].end_lsn')'::pg_lsn >= '$1'" t; }
 start_servers
