@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# Promise: D1 (renames follow), I1.
+# Trigger: `resync` skips an exchange of two column names. VARIANT=restore first dumps and restores the subscriber.
+#   CONTROL=1 applies the exchange before the resync.
+# Effect: the table's rows are correct, but the subscriber's view silently reads the other column. `wait` succeeds.
+# Cause: reconcileTables (internal/apply/reconcile.go) looks for missed renames only in tables that the copy could not map by name,
+#   and all published names exist after an exchange. A restore also invalidates the rows of pgfanout.replicated_columns.
+. "$(dirname "$0")/../lib.sh"
+has_settled() { wait_for_subscriber 1 || has_state blocked; }
+accept_explicit_stop() {
+  wait_until 25 has_settled || fail_setup "neither current nor blocked"
+  ! has_state blocked || { echo "explicit stop: $(print_status)"; exit_with_result; }
+}
+restore_subscriber() {
+  "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$SUBSCRIBER_PORT")" &&
+    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
+    query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
+}
+start_servers
+query_both "CREATE TABLE location (id int PRIMARY KEY, latitude int, longitude int)" "CREATE VIEW latitudes AS SELECT latitude FROM location"
+query_publisher "INSERT INTO location VALUES (1, 10, 20)" "CREATE PUBLICATION p FOR TABLE location"
+start_replication
+stop_applier
+[ "${VARIANT:-}" != restore ] || restore_subscriber
+query_publisher "ALTER TABLE location RENAME latitude TO former; ALTER TABLE location RENAME longitude TO latitude;
+  ALTER TABLE location RENAME former TO longitude" || fail_setup "exchange of names"
+! is_control || { start_applier; wait_for_subscriber 20 || fail_setup "stream of the exchange"; stop_applier; }
+"$PGFANOUT" resync s || fail_setup resync
+start_applier
+accept_explicit_stop
+expected=$(query_publisher "TABLE latitudes") actual=$(query_subscriber "TABLE latitudes")
+[ "$actual" = "$expected" ] || record_fault "view latitudes: expected $expected, actual $actual; $(print_status)"
+"$PGFANOUT" verify s >verify.log 2>&1; echo "verify: exit code $?"
+"$PGFANOUT" verify s --schema; echo "verify --schema: exit code $?"
+exit_with_result
