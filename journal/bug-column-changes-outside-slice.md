@@ -27,6 +27,8 @@ It had only replaced a visible stop, so it was undone. Those scripts are in `def
 
 **Test.** `returning_columns.txt`, `ranges/returning_root_stops_at_dropped_column` and `ranges/returning_table_gets_extra_column`.
 
-**Cost.** A return after such DDL locks the table, scans its tree once more, and can rewrite it.
+**Cost.** A return after such DDL locks the table, and scans its tree once more.
 
 A second independent test, by a model, found the emptied table too (`definitions/returning_conversion_deletes_rows`).
+The other scripts of the undone conversion are `conversion_empties_table_whose_copy_is_canceled`, `conversion_hides_local_row_of_returning_table`, `omitted_conversion_keeps_side_effects`,
+`returning_parent_fails_optional_conversion`, `returning_table_gets_shifted_timestamps` and `returning_table_shifts_timestamps_of_kept_rows`.

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 `applier/slow_link_never_passes_transaction` later failed once under load: with a doubled timeout it needed three attempts, and about 70 of its 90 s. The timeout now grows fourfold, up to the same limit.
+So a second silent connection at the same position ends its session only after 40 s instead of 20 s.

@@ -14,3 +14,5 @@ A restore that loaded no row of a table, or whose statistics a crash has erased,
 **Test.** `procedures/truncate_before_first_applier_goes_unnoticed.sh`, with the variants `restore` and `intact`.
 
 **Cost.** One check in `adopt`, and one more probe of each leaf after a parallel restore.
+
+The restore that loads no rows is open: `procedures/restore_without_rows_goes_unnoticed`.

@@ -104,12 +104,12 @@ DECLARE
     former_oids oid[];
 BEGIN
     PERFORM set_config('synchronous_commit', 'off', true);
-    -- An accepted table that has replaced a replicated one is replicated too.
+    -- An accepted table that has replaced a replicated one is replicated too. EXCEPT precedes the joins, which outdated statistics can make quadratic.
     FOR successor IN INSERT INTO pgfanout.replicated_tables SELECT DISTINCT id, a.table_oid
-        FROM pgfanout.accepted_tables a JOIN pg_class c ON c.oid = a.table_oid JOIN pg_namespace n ON n.oid = c.relnamespace
+        FROM (SELECT table_oid FROM pgfanout.accepted_tables EXCEPT SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = id OFFSET 0) a
+            JOIN pg_class c ON c.oid = a.table_oid JOIN pg_namespace n ON n.oid = c.relnamespace
             JOIN pgfanout.table_files f ON (f.subscription_id, f.namespace_name, f.table_name) = (id, n.nspname, c.relname) AND f.table_oid <> a.table_oid
-        WHERE NOT EXISTS (SELECT FROM pgfanout.replicated_tables r WHERE r.subscription_id = id AND r.table_oid = a.table_oid)
-            AND pgfanout.find_other_writer(id, a.table_oid) IS NULL ON CONFLICT DO NOTHING RETURNING table_oid
+        WHERE pgfanout.find_other_writer(id, a.table_oid) IS NULL ON CONFLICT DO NOTHING RETURNING table_oid
     LOOP
         PERFORM pgfanout.add_unrecorded_partitions(successor);
     END LOOP;
