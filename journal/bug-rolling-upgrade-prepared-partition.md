@@ -18,3 +18,5 @@ commit is not visible within 10 s, the relay continues without them, and the ope
 **Test.** The script.
 
 **Cost.** One query for each verdict with a new partition. The relay reads the publisher's catalog once for each such transaction of 0.1.0.
+
+`VARIANT=idle` is open again. It failed once on a loaded machine with "no partition of relation", and passed the six reruns that finished. The race has not been located.
