@@ -100,6 +100,29 @@ func (p planter) shiftLocalTimes(delay time.Duration) {
 	}
 }
 
+// getMaxTimeToVerdict returns the longest time from the subscriber's commit of a transaction to the publisher's verdict
+// of one that was in doubt at its position. It is negative if the subscriber always lagged behind the verdicts.
+func (p planter) getMaxTimeToVerdict() time.Duration {
+	localFates := indexWAL(p.subscriber.WAL)
+	var times []UnixMicroseconds
+	for _, streamed := range p.listArrivals() {
+		for id, f := range p.fates {
+			if !p.mustArrivePrepared(id) {
+				continue
+			}
+			for rank := p.countCommitsBefore(f.prepareLSN); rank < p.countCommitsBefore(f.endLSN); rank++ {
+				if streamed[rank] != 0 && !p.record.Transactions[p.order[rank]].IsMigration {
+					times = append(times, f.endTime-localFates[streamed[rank]].endTime)
+				}
+			}
+		}
+	}
+	if len(times) == 0 {
+		p.t.Fatal("no streamed transaction committed between a PREPARE and its verdict")
+	}
+	return time.Duration(slices.Max(times)) * time.Microsecond
+}
+
 func (p planter) requireNoViolation() {
 	if result := Check(p.record); result.GetError() != nil {
 		p.t.Fatalf("expected no violation yet, actual:\n%s", result)
@@ -159,7 +182,8 @@ var plantedViolations = []struct {
 		// That is correct only for a subscriber that applies everything after the last verdict.
 		p.shiftLocalTimes(time.Hour)
 		p.requireNoViolation()
-		p.shiftLocalTimes(-time.Hour)
+		// Whatever the lag of the recorded subscriber, its commits now precede a verdict by at most one microsecond.
+		p.shiftLocalTimes(p.getMaxTimeToVerdict() - time.Microsecond)
 	}},
 	{"stop after the conflict", KindInexactStop, func(p planter) {
 		id := p.findTransaction(false, true)
