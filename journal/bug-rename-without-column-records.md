@@ -13,7 +13,7 @@ no sign of whether an operator has made it, so it is performed and the table is 
 
 **Cost.** One statement for each such table. If an operator has already exchanged the names of a table without records, its rows are right, but its views read the other column.
 
-**Test.** `testbed/bugs/adoption/rename_after_adopt_*.sh`, and `testbed/compat/testdata/unrecorded_columns.txt`.
+**Test.** `rename_after_adopt_changes_view_columns` and `rename_after_adopt_overwrites_local_column` in `testbed/bugs/adoption`, and `testbed/compat/testdata/unrecorded_columns.txt`.
 
 ## Other effects of missing records
 
