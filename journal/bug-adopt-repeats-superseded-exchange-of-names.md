@@ -1,12 +1,21 @@
-# After `adopt`, the applier repeats an exchange of names that later DDL hides
+# After `adopt`, the applier repeated an exchange of names that later DDL hid
 
-**Found by** an independent test of the fixes of commands, by a model (`cutover/adopt_repeats_superseded_exchange_of_names`).
+**Found by** an independent test of the fixes of commands, by a model.
 
-**Symptom.** Two tables exchange their names on both servers while the built-in subscription is disabled, and the publisher then drops or renames one. After `adopt`, a table has the other's rows, and `wait` succeeds.
-Two partitions below a published root need no later DDL. Release 0.3.0 passes the default variant.
+**Symptom.** Two tables exchanged their names on both servers while the built-in subscription was disabled, and the publisher then dropped or renamed one. After `adopt`, a table had the other's rows, and `wait` succeeded.
+Two partitions below a published root needed no later DDL. An exchange of two parents stopped the applier. Release 0.3.0 passes the default variant.
 
-**Cause.** `listNameReuses` compares the position only with the publisher's present catalog, and omits partitions.
+**Cause.** `listNameReuses` compared the position only with the publisher's present catalog, and omitted partitions and parents.
 
-**Open.** The refusal of a plain exchange was the attempt. Reading each rename from the change log was not built.
+**Fix.** `adopt` also reads every name of each table and column from the change log after the position, and includes the partitions below and the parents above the slice's tables. Their catalog rows are
+compared with the row of a related table in `pg_subscription_rel`. If the publisher has dropped the renamed object, the subscriber need not have its new name to be refused.
 
-**Test.** That script, as an expected failure.
+**Rejected.** `pg_partition_tree` finds the related tables too, but waits for the locks of a prepared transaction.
+
+**Cost.** `adopt` reads the backlog once, and refuses if no relay reaches the publisher's LSN within its timeout. A pending reuse of a name that only the publisher has is refused too if the subscriber's
+objects were created or altered after the built-in subscription's copy.
+
+**Not covered.** Without the operator's credential, only the tables whose present names differ are known, so a reverted exchange and one of partitions or parents are not detected.
+A subscriber that has an exchange and the `DROP TABLE` of the same transaction is adopted, and its applier then stops and asks for `resync`.
+
+**Test.** `cutover/adopt_repeats_superseded_exchange_of_names.sh`, with the variants `rename`, `revert`, `partition`, `parent` and `drop`. It runs the remedy.

@@ -19,11 +19,11 @@ import (
 // refuseEarlyDDL refuses a subscriber that was given the publisher's DDL before the rows that precede it, at which the applier would stop.
 // Without the operator's credential it cannot read the change log, and examines only renames.
 func (a *adopter) refuseEarlyDDL(ctx context.Context, position pg.LSN) error {
-	_, targets, err := a.readSliceAtLSN(ctx, position)
+	state, targets, err := a.readSliceAtLSN(ctx, position)
 	if err != nil {
 		return a.refuseUnknownRenames(ctx, position, err)
 	}
-	if err := a.refuseReusedNames(ctx, targets); err != nil {
+	if err := a.refuseReusedNames(ctx, position, state, targets); err != nil {
 		return err
 	}
 	altered := a.listAlteredTables(targets)

@@ -23,6 +23,7 @@ import (
 type nameReuse struct {
 	formerTable, table   schema.TableName
 	formerColumn, column string // empty for a table
+	isDropped            bool   // the publisher has since dropped it, so a subscriber with the rename can lack the new name
 }
 
 func (r nameReuse) String() string {
@@ -32,15 +33,39 @@ func (r nameReuse) String() string {
 	return fmt.Sprintf("column %s of table %s was renamed to %s", pg.QuoteIdentifier(r.formerColumn), r.formerTable, pg.QuoteIdentifier(r.column))
 }
 
-// listNameReuses compares targets with the catalog of conn, which has the publisher's OIDs.
-func listNameReuses(ctx context.Context, conn *pgx.Conn, targets []publication.Table) ([]nameReuse, error) {
+// listNamedTables returns the descriptors of targets, and without columns those of the partitions below and the parents above them.
+func listNamedTables(state *schema.State, targets []publication.Table) []*schema.Table {
+	tables := published.ListDescriptors(targets)
+	isListed := map[pg.OID]bool{}
+	for _, table := range tables {
+		isListed[table.OID] = true
+	}
+	for _, target := range targets {
+		oids := []pg.OID{target.Table.OID}
+		for _, source := range target.Sources {
+			oids = append(oids, source.Table.OID)
+		}
+		for _, oid := range oids {
+			for relation, exists := state.Relations.Find(oid); exists; relation, exists = state.Relations.Find(relation.Parent) {
+				if !isListed[relation.Table.OID] {
+					isListed[relation.Table.OID] = true
+					tables = append(tables, &schema.Table{OID: relation.Table.OID, Name: relation.Table.Name})
+				}
+			}
+		}
+	}
+	return tables
+}
+
+// listNameReuses compares descriptors with the catalog of conn, which has the publisher's OIDs.
+func listNameReuses(ctx context.Context, conn *pgx.Conn, descriptors []*schema.Table) ([]nameReuse, error) {
 	var oids []pg.OID
 	var numbers []int16
 	var namespaces, tables, columns []string
-	for _, target := range targets {
-		for _, column := range append([]schema.Column{{}}, target.Table.Columns...) { // number 0 is the table itself
-			oids, numbers, columns = append(oids, target.Table.OID), append(numbers, column.Number), append(columns, column.Name)
-			namespaces, tables = append(namespaces, target.Table.Name.Namespace), append(tables, target.Table.Name.Name)
+	for _, table := range descriptors {
+		for _, column := range append([]schema.Column{{}}, table.Columns...) { // number 0 is the table itself
+			oids, numbers, columns = append(oids, table.OID), append(numbers, column.Number), append(columns, column.Name)
+			namespaces, tables = append(namespaces, table.Name.Namespace), append(tables, table.Name.Name)
 		}
 	}
 	rows, _ := conn.Query(ctx, `SELECT namespace_name, table_name, column_name, nspname::text, relname::text, coalesce(attname::text, '')
@@ -56,8 +81,8 @@ func listNameReuses(ctx context.Context, conn *pgx.Conn, targets []publication.T
 	})
 }
 
-// alterations lists the catalog rows of a subscriber's table that were written after its built-in subscription had copied it.
-// Any other row has kept its name since. A missing table has none.
+// alterations lists the catalog rows of a subscriber's table that were written after its built-in subscription had copied it,
+// or else a table above or below it. Any other row has kept its name since. A missing table has none.
 type alterations struct {
 	isNamespaceAltered, isTableAltered bool
 	columns                            []string
@@ -68,7 +93,8 @@ func (a *adopter) readAlterations(ctx context.Context, name schema.TableName) (r
 	err = a.Store.Conn.QueryRow(ctx, `SELECT (age(n.xmin) & 4294967295 <= max_age) IS TRUE, (age(t.xmin) & 4294967295 <= max_age) IS TRUE,
 			ARRAY(SELECT attname::text FROM pg_attribute a WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped AND age(a.xmin) & 4294967295 <= max_age)
 		FROM to_regclass($1) table_oid LEFT JOIN pg_type t ON typrelid = table_oid LEFT JOIN pg_namespace n ON n.oid = typnamespace,
-			LATERAL (SELECT coalesce(max(age(r.xmin) & 4294967295), 4294967295) FROM pg_subscription_rel r WHERE srrelid = table_oid) copied (max_age)`,
+			LATERAL (SELECT coalesce(max(age(r.xmin) & 4294967295) FILTER (WHERE srrelid = table_oid), max(age(r.xmin) & 4294967295), 4294967295) FROM pg_subscription_rel r
+				WHERE srrelid IN (SELECT table_oid UNION SELECT relid FROM pg_partition_ancestors(table_oid) UNION SELECT member FROM pgfanout.list_descendants(table_oid))) copied (max_age)`,
 		name.Quote()).Scan(&result.isNamespaceAltered, &result.isTableAltered, &result.columns)
 	return result, err
 }
@@ -82,8 +108,16 @@ func (a alterations) mayBeNewName(column string, includesNamespace bool) bool {
 }
 
 // refuseReusedNames refuses a built-in subscriber that may have assigned both names of a pending nameReuse.
-func (a *adopter) refuseReusedNames(ctx context.Context, targetsAtPosition []publication.Table) error {
-	reuses, err := listNameReuses(ctx, a.publisher.Conn, targetsAtPosition)
+func (a *adopter) refuseReusedNames(ctx context.Context, position pg.LSN, state *schema.State, targetsAtPosition []publication.Table) error {
+	history, err := a.readNameHistory(ctx, position, state)
+	if err != nil {
+		return fmt.Errorf("read the renames after %s; run this command again once a relay is current: %w", position, err)
+	}
+	tables := listNamedTables(state, targetsAtPosition)
+	reuses, err := listNameReuses(ctx, a.publisher.Conn, tables) // the change log omits unlogged tables
+	for _, table := range tables {
+		reuses = append(reuses, history.listReuses(table)...)
+	}
 	for _, reuse := range reuses {
 		former, formerErr := a.readAlterations(ctx, reuse.formerTable)
 		present, presentErr := a.readAlterations(ctx, reuse.table)
@@ -93,9 +127,9 @@ func (a *adopter) refuseReusedNames(ctx context.Context, targetsAtPosition []pub
 		present.columns = append(present.columns, former.columns...) // a column's table can have either name
 		former.columns = present.columns
 		isMoved := reuse.formerTable.Namespace != reuse.table.Namespace
-		if former.mayBeNewName(reuse.formerColumn, isMoved) && present.mayBeNewName(reuse.column, isMoved) {
-			return fmt.Errorf("%s on the publisher after the position of built-in subscription %q, and its name was reused; the subscriber has both names, "+
-				"and may have that DDL already; drop the built-in subscription and run `pgfanout resync %s`", reuse, a.BuiltInName, a.Subscription.Name)
+		if former.mayBeNewName(reuse.formerColumn, isMoved) && (reuse.isDropped || present.mayBeNewName(reuse.column, isMoved)) {
+			return fmt.Errorf("%s on the publisher after the position of built-in subscription %q, and its name was reused; "+
+				"the subscriber may have that DDL already; drop the built-in subscription and run `pgfanout resync %s`", reuse, a.BuiltInName, a.Subscription.Name)
 		}
 	}
 	return err
@@ -140,11 +174,11 @@ func (a *adopter) listTablesWithRenames(ctx context.Context, position pg.LSN) ([
 
 // refuseRenamedFork refuses a physical copy of the publisher that has a nameReuse since the LSN of the options.
 func (a *adopter) refuseRenamedFork(ctx context.Context) error {
-	_, targets, err := a.readSliceAtLSN(ctx, a.LSN)
+	state, targets, err := a.readSliceAtLSN(ctx, a.LSN)
 	if err != nil {
 		return a.refuseUnknownRenames(ctx, a.LSN, err)
 	}
-	reuses, err := listNameReuses(ctx, a.Store.Conn, targets)
+	reuses, err := listNameReuses(ctx, a.Store.Conn, listNamedTables(state, targets))
 	if len(reuses) > 0 {
 		return fmt.Errorf("%s on the subscriber after --lsn %s, and its name was reused; undo that DDL on the subscriber and run this command again, or run `pgfanout resync %s`",
 			reuses[0], a.LSN, a.Subscription.Name)

@@ -2,16 +2,24 @@
 # Promise: A1 (adopt continues exactly, or refuses), D12, I1.
 # Trigger: while the built-in subscription is disabled, two tables exchange their names on both servers. The publisher then drops the replaced table.
 #   VARIANT=rename renames it instead, and revert exchanges the names again. VARIANT=partition only exchanges the names of two partitions
-#   below a published root. CONTROL=1 runs all DDL on the publisher only.
-# Expected: adopt refuses, or the rows are equal.
+#   below a published root, and parent those of two parents of published partitions. With VARIANT=drop the subscriber drops the table too.
+#   CONTROL=1 runs all DDL on the publisher only.
+# Expected: adopt refuses, and the rows are equal after its remedy. It accepts the control.
 # Actual: the applier repeats the exchange. A table has the other's rows, and wait exits with 0.
 # Cause: listNameReuses (internal/cli/adopt/reusednames.go) compares the position with the publisher's present catalog only, and omits partitions.
 . "$(dirname "$0")/../lib.sh"
 start_servers wal_retrieve_retry_interval=200ms
-query_both "CREATE TABLE rate (id int PRIMARY KEY); CREATE TABLE staged (id int PRIMARY KEY)"
+is_via_root=true
+if [ "${VARIANT:-}" = parent ]; then
+  is_via_root=false
+  query_both "CREATE TABLE rate (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE staged (id int PRIMARY KEY) PARTITION BY LIST (id)" \
+    "CREATE TABLE first_leaf PARTITION OF rate DEFAULT; CREATE TABLE second_leaf PARTITION OF staged DEFAULT"
+else
+  query_both "CREATE TABLE rate (id int PRIMARY KEY); CREATE TABLE staged (id int PRIMARY KEY)"
+fi
 [ "${VARIANT:-}" != partition ] || query_both "CREATE TABLE root (id int PRIMARY KEY) PARTITION BY LIST (id)" \
   "ALTER TABLE root ATTACH PARTITION rate FOR VALUES IN (1)" "ALTER TABLE root ATTACH PARTITION staged FOR VALUES IN (2)"
-query_publisher "CREATE PUBLICATION p FOR TABLES IN SCHEMA public WITH (publish_via_partition_root)"
+query_publisher "CREATE PUBLICATION p FOR TABLES IN SCHEMA public WITH (publish_via_partition_root = $is_via_root)"
 printf '%s\n' "[publisher]" "dsn = \"$(format_dsn "$PUBLISHER_PORT")\"" "[[relay]]" 'name = "relay1"' "address = \"127.0.0.1:$RELAY_PORT\"" 'data_directory = "relay"' \
   "[[subscription]]" 'name = "s"' 'publications = ["p"]' "dsn = \"$(format_dsn "$SUBSCRIBER_PORT")\"" 'removed_partitions = "delete"' >pgfanout.toml
 "$PGFANOUT" relay relay1 >>relay.log 2>&1 &
@@ -28,15 +36,18 @@ if is_control; then query_publisher "$exchange_sql"; else query_both "$exchange_
 case ${VARIANT:-} in
   rename) query_publisher "ALTER TABLE staged RENAME TO archive" ;;
   revert) query_publisher "$exchange_sql" ;;
-  partition) ;;
+  partition | parent) ;;
+  drop) query_publisher "DROP TABLE staged" && { is_control || query_subscriber "DROP TABLE staged"; } ;;
   *) query_publisher "DROP TABLE staged" ;;
 esac || fail_setup "later DDL"
-if "$PGFANOUT" adopt s --from-subscription builtin; then
-  start_applier
-  wait_for_subscriber 20 || record_fault "the subscription stops: $(print_status)"
-  expected=$(query_publisher "TABLE rate") actual=$(query_subscriber "TABLE rate")
-  [ "$expected" = "$actual" ] || record_fault "rows of table rate: expected $expected, actual $actual"
-elif is_control; then
-  record_fault "adopt refuses a subscriber that lacks the DDL"
+if ! "$PGFANOUT" adopt s --from-subscription builtin 2>adopt.log; then
+  cat adopt.log
+  ! is_control || record_fault "adopt refuses a subscriber that lacks the DDL"
+  grep -q "drop the built-in subscription and run .pgfanout resync s" adopt.log && query_subscriber "DROP SUBSCRIPTION builtin" && "$PGFANOUT" resync s ||
+    record_fault "the remedy fails"
 fi
+start_applier
+wait_for_subscriber 60 || record_fault "the subscription stops: $(print_status)"
+expected=$(query_publisher "TABLE rate") actual=$(query_subscriber "TABLE rate")
+[ "$expected" = "$actual" ] || record_fault "rows of table rate: expected $expected, actual $actual"
 exit_with_result
