@@ -1,11 +1,11 @@
-# `adopt` refuses because of the rows of a rolled-back PREPARE
+# `adopt` refused because of the rows of a rolled-back PREPARE
 
-**Found by** an independent test of the fixes of commands, by a model (`cutover/adopt_refuses_rolled_back_prepare`).
+**Found by** an independent test of the fixes of commands, by a model.
 
-**Symptom.** A table's only pending row is in a prepared transaction that was rolled back, and a column is then dropped on both servers. `adopt` refuses, and changes nothing. Release 0.3.0 adopts it, and then stops.
+**Symptom.** A table's only pending row was in a prepared transaction that was rolled back, and a column was then dropped on both servers. `adopt` refused, and changed nothing. Release 0.3.0 adopts it, and then stops.
 
-**Cause.** The check for DDL ahead of pending rows counts a PREPARE regardless of its verdict.
+**Cause.** The check for DDL ahead of pending rows counted a PREPARE regardless of its verdict.
 
-**Open.** No fix was built. `listWrittenTables` would have to defer each PREPARE's tables to its verdict.
+**Fix.** `listWrittenTables` omits the tables of a PREPARE whose rollback is in the change log. The applier passes such an entry by itself. One that has committed or is in doubt still counts.
 
-**Test.** That script, as an expected failure.
+**Test.** `cutover/adopt_refuses_rolled_back_prepare.sh`, with the variants `distant` and `commit`.

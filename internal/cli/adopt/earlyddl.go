@@ -1,6 +1,7 @@
 package adopt
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -62,7 +63,7 @@ func (a *adopter) listAlteredTables(targets []publication.Table) []*schema.Table
 	return slices.DeleteFunc(published.ListDescriptors(targets), func(table *schema.Table) bool { return isChecked[table.ID] })
 }
 
-// listWrittenTables returns the descriptor of each table's first row change or TRUNCATE after position.
+// listWrittenTables returns the descriptor of each table's first row change or TRUNCATE after position, apart from the rolled-back PREPAREs.
 func (a *adopter) listWrittenTables(ctx context.Context, position pg.LSN) []*schema.Table {
 	endLSN, err := published.ReadCurrentLSN(ctx, a.publisher.Conn)
 	if err != nil {
@@ -70,6 +71,12 @@ func (a *adopter) listWrittenTables(ctx context.Context, position pg.LSN) []*sch
 	}
 	a.Relays.WaitForLog(ctx, endLSN, a.Timeout)
 	tables := map[pg.OID]*schema.Table{}
+	preparedTables := map[pg.LSN][]*schema.Table{} // by prepare LSN
+	addTables := func(written []*schema.Table) {
+		for _, table := range written {
+			tables[table.OID] = cmp.Or(tables[table.OID], table)
+		}
+	}
 	_, _ = a.Relays.ReadSubscription(ctx, a.Subscription, relayset.LogRange{StartLSN: position, EndLSN: endLSN}, func(reader *logreader.Reader, message entry.Message) error {
 		var written []*schema.Table
 		var err error
@@ -79,14 +86,31 @@ func (a *adopter) listWrittenTables(ctx context.Context, position pg.LSN) []*sch
 			_, written[0], err = reader.ParseRow(message)
 		case entry.MessageTruncate:
 			_, written, err = reader.ParseTruncate(message)
+		case entry.MessageBegin:
+			if reader.Header.Kind == entry.CommitPrepared {
+				written = preparedTables[reader.Header.PrepareLSN]
+			}
+			if reader.Header.IsVerdict() {
+				delete(preparedTables, reader.Header.PrepareLSN)
+			}
 		default:
 		}
+		if err != nil {
+			return err
+		}
+		if reader.Header.Kind != entry.Prepare {
+			addTables(written)
+			return nil
+		}
 		for _, table := range written {
-			if err == nil && tables[table.OID] == nil {
-				tables[table.OID] = table
+			if lsn := reader.Header.LSN; !slices.Contains(preparedTables[lsn], table) {
+				preparedTables[lsn] = append(preparedTables[lsn], table)
 			}
 		}
-		return err
+		return nil
 	})
+	for _, lsn := range slices.Sorted(maps.Keys(preparedTables)) {
+		addTables(preparedTables[lsn])
+	}
 	return slices.Collect(maps.Values(tables))
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Promise: A1 (adopt takes over without a copy).
 # Trigger: the only pending row of a table is in a prepared transaction that was rolled back. A column is then dropped on both servers.
-#   CONTROL=1 omits that transaction.
+#   VARIANT=distant has many rows before the verdict. VARIANT=commit commits instead, which adopt must refuse. CONTROL=1 omits that transaction.
 # Expected: adopt succeeds, and the subscriber converges.
 # Actual: adopt refuses, and advises undoing the DDL or resync.
 # Cause: listWrittenTables (internal/cli/adopt/earlyddl.go) counts the rows of a PREPARE regardless of its verdict.
@@ -20,9 +20,20 @@ query_publisher "INSERT INTO rate VALUES (1, 10, 12); INSERT INTO staged_rate VA
 wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM rate" 1 || fail_setup "built-in replication"
 query_subscriber "ALTER SUBSCRIPTION builtin DISABLE"
 wait_until 30 has_result "$PUBLISHER_PORT" "SELECT active FROM pg_replication_slots WHERE slot_name = 'builtin'" f || fail_setup DISABLE
-is_control || query_publisher "BEGIN; INSERT INTO rate VALUES (2); PREPARE TRANSACTION 'declined'" "ROLLBACK PREPARED 'declined'"
+if ! is_control; then
+  query_publisher "BEGIN; INSERT INTO rate VALUES (2); PREPARE TRANSACTION 'pending'"
+  case ${VARIANT:-} in
+    commit) query_publisher "COMMIT PREPARED 'pending'" ;;
+    distant) query_publisher "INSERT INTO staged_rate SELECT generate_series(2, 200000)" "ROLLBACK PREPARED 'pending'" ;;
+    *) query_publisher "ROLLBACK PREPARED 'pending'" ;;
+  esac || fail_setup verdict
+fi
 query_both "ALTER TABLE rate DROP gross"
+if [ "${VARIANT:-}" = commit ] && ! is_control; then
+  "$PGFANOUT" adopt s --from-subscription builtin 2>&1 | grep "has pending changes" || record_fault "adopt accepts the committed row"
+  exit_with_result
+fi
 "$PGFANOUT" adopt s --from-subscription builtin || { record_fault "adopt refuses"; exit_with_result; }
 start_applier
-wait_for_subscriber 30 && "$PGFANOUT" verify s || record_fault "the subscriber differs: $(print_status)"
+wait_for_subscriber 60 && "$PGFANOUT" verify s || record_fault "the subscriber differs: $(print_status)"
 exit_with_result
