@@ -1,11 +1,11 @@
-# A partition that is attached and renamed in one backlog lacks its own primary key
+# A partition that was attached and renamed in one backlog lacked its own primary key
 
-**Found by** an independent test of the fixes of partitions, by a model (`trees/renamed_partition_lacks_primary_key`).
+**Found by** an independent test of the fixes of partitions, by a model.
 
-**Symptom.** The rows are right, but the subscriber's partition has no primary key, and `verify --schema` succeeds.
+**Symptom.** The rows were right, but the subscriber's partition had no primary key, and `verify --schema` succeeded.
 
-**Cause.** `changedTable.members` keeps the name of the attachment, so `AddKeys` finds no table.
+**Cause.** A Copy entry adds the keys of members after its last row. `changedTable.members` kept the name of the attachment, so `AddKeys` found no table, or another one that had taken the name.
 
-**Open.** No fix was built, because it was found too late to test one.
+**Fix.** A later change of the root gives its members their new table names, as it already did for their columns.
 
-**Test.** That script, as an expected failure.
+**Test.** `trees/renamed_partition_lacks_primary_key.sh`, with the variant `reuse`.

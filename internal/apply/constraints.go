@@ -65,6 +65,7 @@ func (s *schemaState) trackChange(change *schema.TableChange) *changedTable {
 		s.changedTables[change.GetTableOID()] = changed
 	}
 	changed.renameMemberColumns(change.After.Table, s.changedTables)
+	changed.renameMemberTables(change.Partitions)
 	changed.change.After = change.After
 	changed.awaitsFirstCopy = changed.awaitsFirstCopy || change.Before == nil && change.Rows == schema.RowsCopied
 	return changed
@@ -91,6 +92,22 @@ func (c *changedTable) renameMemberColumns(root *schema.Table, targets map[pg.OI
 		}
 		c.members[index] = new(*member)
 		c.members[index].After = &schema.SliceTable{Table: table, Definition: member.After.Definition}
+	}
+}
+
+// renameMemberTables gives members their names in partitions, which a later change of the root lists.
+func (c *changedTable) renameMemberTables(partitions []schema.Partition) {
+	for _, partition := range partitions {
+		if partition.FormerName == (schema.TableName{}) {
+			continue
+		}
+		for index, member := range c.members {
+			if member.GetTableOID() == partition.OID {
+				c.members[index] = new(*member)
+				c.members[index].After = &schema.SliceTable{Table: new(*member.After.Table), Definition: member.After.Definition}
+				c.members[index].After.Table.Name = partition.Name
+			}
+		}
 	}
 }
 

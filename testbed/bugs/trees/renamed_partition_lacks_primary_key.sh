@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Promise: C1, D4: a table that is attached below a root is created with its keys.
 # Trigger: only the leaves of a published root have primary keys. In a backlog, a table is attached and then renamed.
-#   CONTROL=1 lets the copy finish in between.
+#   With VARIANT=reuse a partition without a key takes its former name. CONTROL=1 lets the copy finish in between.
 # Expected: the subscriber's partition has its primary key.
 # Actual: it has none, and wait exits with 0.
 # Cause: changedTable.members (internal/apply/constraints.go) keeps the table name of the attachment, so AddKeys finds no table.
@@ -13,6 +13,7 @@ start_replication
 is_control || stop_applier
 query_publisher "ALTER TABLE event ATTACH PARTITION staged FOR VALUES FROM (10) TO (20)" && { ! is_control || wait_for_subscriber 30; } || fail_setup attachment
 query_publisher "ALTER TABLE staged RENAME TO high" || fail_setup rename
+[ "${VARIANT:-}" != reuse ] || query_publisher "CREATE TABLE staged PARTITION OF event FOR VALUES FROM (20) TO (30)" "INSERT INTO event VALUES (21), (21)" || fail_setup reuse
 is_control || start_applier
 wait_for_subscriber 30 || record_fault "the subscription is not current: $(print_status)"
 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM pg_index WHERE indrelid = 'high'::regclass AND indisprimary" 1 || record_fault "the partition lacks its primary key"
