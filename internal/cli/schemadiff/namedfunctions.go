@@ -104,6 +104,9 @@ func (r *callResolver) listCallees(caller *requirement, userNamespace string) (c
 		likelyNamespaces := caller.listLikelyNamespaces(userNamespace, sessionNamespaces)
 		candidates := slices.Concat(selectByNamespace(r.routines[name], namespace, likelyNamespaces),
 			selectByNamespace(r.routines[name], namespace, caller.listLikelyNamespaces(userNamespace, standardNamespaces)))
+		if namespace == "" && !mayBeBuiltIn {
+			candidates = append(candidates, selectOtherOverloads(r.routines[name], candidates, caller.listLikelyNamespaces(userNamespace, r.defaultNamespaces.ofRoles))...)
+		}
 		likely := slices.DeleteFunc(slices.Clone(candidates), func(callee *routine) bool {
 			return mayBeBuiltIn && (callee.IsInExtension || !containsNamespace(likelyNamespaces, callee.Namespace)) || r.findUncreatableType(callee.ArgumentTypes) != ""
 		})
@@ -113,6 +116,15 @@ func (r *callResolver) listCallees(caller *requirement, userNamespace string) (c
 		callees = append(callees, likely...)
 	}
 	return callees
+}
+
+// selectOtherOverloads returns the routines in namespaces whose argument types none of selected has. It omits the others, because
+// the schema of each tenant's role can have its own version of a shared function.
+func selectOtherOverloads(routines, selected []*routine, namespaces []string) []*routine {
+	return slices.DeleteFunc(slices.Clone(routines), func(overload *routine) bool {
+		return !containsNamespace(namespaces, overload.Namespace) ||
+			slices.ContainsFunc(selected, func(other *routine) bool { return slices.Equal(other.ArgumentTypes, overload.ArgumentTypes) })
+	})
 }
 
 func (r *routine) getNamespace() string { return r.Namespace }
