@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
@@ -94,6 +95,34 @@ func (p planter) findLocalRecord(kind WALKind) *WALRecord {
 	return &records[slices.IndexFunc(records, func(record WALRecord) bool { return record.Kind == kind })]
 }
 
+// findLocalRollback returns the subscriber's first transaction in the second half of the run whose rollback is a required verdict.
+// An applier also rolls back transactions that it prepares again, and the checker cannot distinguish consecutive rollbacks of one GID.
+func (p planter) findLocalRollback() pg.XID {
+	fates := indexWAL(p.subscriber.WAL)
+	for _, record := range p.subscriber.WAL[len(p.subscriber.WAL)/2:] {
+		if record.Kind != WALAbortPrepared {
+			continue
+		}
+		gid := fates[record.XID].gid
+		if verdicts := formatVerdicts(p.subscriber.WAL, gid); verdicts == formatVerdicts(p.record.PublisherWAL, gid) && !strings.Contains(verdicts, "--") {
+			return record.XID
+		}
+	}
+	p.t.Fatal("no rolled-back GID has the same verdicts on both servers and no consecutive rollbacks")
+	return 0
+}
+
+// formatVerdicts returns "+" for each commit and "-" for each rollback of gid.
+func formatVerdicts(records []WALRecord, gid string) (verdicts string) {
+	fates := indexWAL(records)
+	for _, record := range records {
+		if fates[record.XID].gid == gid {
+			verdicts += map[WALKind]string{WALCommitPrepared: "+", WALAbortPrepared: "-"}[record.Kind]
+		}
+	}
+	return verdicts
+}
+
 func (p planter) shiftLocalTimes(delay time.Duration) {
 	for index := range p.subscriber.WAL {
 		p.subscriber.WAL[index].Time += UnixMicroseconds(delay.Microseconds())
@@ -164,7 +193,7 @@ var plantedViolations = []struct {
 		p.removeReceipts(2*id, 2*id+1)
 	}},
 	{"rollback that never arrived", KindWrongVerdict, func(p planter) {
-		xid := p.findLocalRecord(WALAbortPrepared).XID
+		xid := p.findLocalRollback()
 		p.subscriber.WAL = slices.DeleteFunc(p.subscriber.WAL, func(record WALRecord) bool { return record.XID == xid })
 	}},
 	{"missing verdict", KindWrongVerdict, func(p planter) { p.subscriber.PreparedGIDs = []string{gidPrefix + "1"} }},
