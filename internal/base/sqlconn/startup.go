@@ -52,7 +52,8 @@ func (l *StartupLimiter) LimitAttempt(connConfig *pgconn.Config, connect func() 
 	connConfig.DialFunc = sockets.dialAndRecord
 	err := connect()
 	for _, file := range sockets.stopRecording() {
-		if err != nil {
+		// A backend that has refused the connection exits, although a busy server closes its socket late.
+		if err != nil && !HasErrorCode(err, CodeTooManyConnections) {
 			l.watchSocket(file)
 		}
 		_ = file.Close() // a duplicate
