@@ -21,7 +21,12 @@ import (
 	"pgfanout/internal/config"
 )
 
-const defaultConnectTimeout = 3 * time.Second
+const (
+	defaultConnectTimeout = 3 * time.Second
+	// acknowledgmentTimeout equals the time in which the keepalives of netio.Dial end a connection. They do not apply
+	// while a query is unacknowledged.
+	acknowledgmentTimeout = 15 * time.Second
+)
 
 // sessionSettings add to those of sqlconn.Configure. No code of a user runs on these connections.
 var sessionSettings = sqlconn.Settings{
@@ -102,7 +107,14 @@ func (h *Host) connectWithConfig(ctx context.Context, connConfig *pgx.ConnConfig
 		conn, err = pgx.ConnectConfig(ctx, connConfig)
 		return err
 	})
-	return conn, err
+	if err != nil {
+		return nil, err
+	}
+	if err = netio.SetAcknowledgmentTimeout(conn.PgConn().Conn(), acknowledgmentTimeout); err != nil {
+		sqlconn.Close(conn)
+		return nil, err
+	}
+	return conn, nil
 }
 
 func (h *Host) buildConfig(overrides sqlconn.Settings) *pgx.ConnConfig {
