@@ -12,6 +12,9 @@ import (
 	"pgfanout/internal/protocol"
 )
 
+// maxConnectingReportAge is the age above which a report does not show that its applier still runs.
+const maxConnectingReportAge = 2 * time.Second
+
 // relaySlot is one relay's view of a slot.
 type relaySlot struct {
 	*protocol.SlotStatus
@@ -139,7 +142,7 @@ func describeDisconnection(slot relaySlot) string {
 		return "the slot retains the change log, but its subscription is not in the relay's configuration file"
 	case slot.Report == nil:
 		return "the applier has not reported to any relay"
-	case slot.Report.State == protocol.StateDisconnected:
+	case slot.Report.State == protocol.StateDisconnected && slot.ReportAge <= maxConnectingReportAge:
 		return "the applier is connecting"
 	}
 	return fmt.Sprintf("the applier last reported %s ago", slot.ReportAge.Round(time.Second))

@@ -57,6 +57,19 @@ func TestMergeSelectsTheMostAccurateView(t *testing.T) {
 	}
 }
 
+func TestOnlyARecentReportShowsAConnectingApplier(t *testing.T) {
+	for reportAge, expected := range map[time.Duration]string{
+		time.Second:     "the applier is connecting",
+		2 * time.Minute: "the applier last reported 2m0s ago",
+	} {
+		slot := newSlot(protocol.StateDisconnected, 0, &protocol.Report{State: protocol.StateDisconnected})
+		slot.ReportAge = reportAge
+		if actual := mergeSlots(testTime, slot, slot).Subscriptions[0].Error; actual != expected {
+			t.Errorf("report age %s: expected %q, actual %q", reportAge, expected, actual)
+		}
+	}
+}
+
 func TestComputeRates(t *testing.T) {
 	sample := func(now time.Time, appliedLSN pg.LSN, transactionCount int64) *Report {
 		slot := newSlot(protocol.StateStreaming, appliedLSN, &protocol.Report{TransactionCount: transactionCount, AppliedTime: now.Add(-time.Minute)})
