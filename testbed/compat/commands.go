@@ -62,7 +62,14 @@ func (r *commandRound) run(ctx context.Context) (err error) {
 	r.subscriber = r.top.Subscribers[0]
 	r.createTables(ctx)
 	if checkedCommands[r.seed%uint64(len(checkedCommands))].check(r, ctx); r.err != nil {
-		return fmt.Errorf("%w\n%s-- log of the applier\n%s", r.err, &r.transcript, r.subscriber.Applier.ReadLogTail())
+		for _, daemon := range r.top.ListDaemons() {
+			if errors.Is(r.err, context.DeadlineExceeded) {
+				r.transcript.WriteString(daemon.DescribeHang(ctx))
+			} else {
+				fmt.Fprintf(&r.transcript, "-- log of %s\n%s\n", daemon.Name, daemon.ReadLogTail())
+			}
+		}
+		return fmt.Errorf("%w\n%s", r.err, &r.transcript)
 	}
 	r.statistics.CaseCount.Add(1)
 	return nil

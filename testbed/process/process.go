@@ -110,6 +110,17 @@ func (p *Process) Stop(ctx context.Context, signal syscall.Signal) (int, error) 
 	return exitCode, err
 }
 
+// DescribeState returns the exit status, or the state in /proc, which is T for a paused process.
+func (p *Process) DescribeState() string {
+	switch {
+	case p == nil:
+		return "not started"
+	case p.IsRunning():
+		return fmt.Sprintf("state %c", readState(p.GetPID()))
+	}
+	return p.command.ProcessState.String()
+}
+
 // Kill sends SIGKILL to the process and its descendants, and waits until all have exited.
 func (p *Process) Kill() {
 	if !p.IsRunning() {
