@@ -8,8 +8,8 @@
 
 **Fix.** A restored table that no longer exists is reported like any other. So is one that has fewer leaves than the dump had leaves with rows.
 
-**Open** (`VARIANT=empty_sibling`). An empty partition hides a dropped one. Counting only the present leaves with rows was not built: `has_rows` can be outdated in a dump,
-so that would stop an intact restore. The records would need the names of the leaves.
+An empty partition hid a dropped one (`VARIANT=empty_sibling`). The [markers of a clean stop](bug-restore-without-rows-goes-unnoticed.md) now show that.
+It remains **open** for a dump without them, whose `has_rows` can be outdated, so that counting only the leaves with rows would stop an intact restore.
 
 **Test.** That script, which failed before the fix, and runs the remedy.
 

@@ -1,4 +1,4 @@
-# A table or partition that is replaced just after a restore goes unnoticed
+# A table or partition that is replaced just after a restore went unnoticed
 
 **Found by** an independent test of the fixes of restores, by a model (`procedures/replacement_after_restore_goes_unnoticed`).
 
@@ -6,6 +6,11 @@
 
 **Cause.** The [check of restored tables](bug-drop-after-restore-goes-unnoticed.md) looks for a successor only if the table no longer exists, and only counts the leaves.
 
-**Open.** No fix was built, because it was found too late to test one.
+**Fix.** The new record of a restored table keeps the name of the dump for one more comparison, which finds the successor. An empty leaf that was created
+after the restore, as its OID shows, no longer counts.
 
-**Test.** That script, as an expected failure.
+**Open.** In a dump without the [markers of a clean stop](bug-restore-without-rows-goes-unnoticed.md), an empty sibling still hides a replaced partition.
+
+**Test.** That script with both variants, which failed before the fix, and runs the remedy.
+
+**Cost.** None after the first check.

@@ -15,4 +15,4 @@ A restore that loaded no row of a table, or whose statistics a crash has erased,
 
 **Cost.** One check in `adopt`, and one more probe of each leaf after a parallel restore.
 
-The restore that loads no rows is open: `procedures/restore_without_rows_goes_unnoticed`.
+A [later fix](bug-restore-without-rows-goes-unnoticed.md) covers a restore that loads no rows.

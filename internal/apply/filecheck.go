@@ -64,12 +64,16 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 	return nil
 }
 
-// runFinalCheck runs checkTables after ctx has ended, so that a dump of a stopped subscriber has no records of recently dropped tables.
+// runFinalCheck runs checkTables after ctx has ended, so that a dump of a stopped subscriber has no records of recently dropped tables,
+// and shows which tables have rows.
 func (c *fileChecker) runFinalCheck(ctx context.Context, subscriberStore *store.Store) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalFileCheckTimeout)
 	defer cancel()
 	c.nextCheckTime = time.Time{}
-	return c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID)
+	if err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID); err != nil {
+		return err
+	}
+	return subscriberStore.MarkFilledLeaves(ctx)
 }
 
 // findFailure forgets the tables that have left the slice, and describes the first of the others. While the

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
@@ -31,6 +32,14 @@ func (id ID) CheckChangedTableFiles(ctx context.Context, conn *pgx.Conn, deleted
 		table.Name = schema.TableName{Namespace: string(namespace), Name: string(name)}
 		return table, err
 	})
+}
+
+// MarkFilledLeaves records which leaves have rows, so that CheckTableFiles notices a restore that lacks them. It must be the last
+// write of a session. The fence lock awaits the transactions that its closed connections may still commit.
+func (s *Store) MarkFilledLeaves(ctx context.Context) error {
+	_, err := s.Conn.Exec(ctx, fmt.Sprintf(`SET LOCAL lock_timeout = '1s'; SET LOCAL synchronous_commit = off;
+		SELECT pg_catalog.pg_advisory_xact_lock(%d); SELECT pgfanout.mark_filled_leaves(%d)`, s.ID.getLockKey(lockFence, 0), s.ID))
+	return err
 }
 
 // ForgetTableFiles discards what CheckTableFiles has recorded of a table.

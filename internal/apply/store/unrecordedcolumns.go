@@ -50,6 +50,10 @@ func (s *Store) IsMatchedByName(ctx context.Context, column ColumnID) (isMatched
 
 // InvalidateRestoredColumns discards the recorded attnums of all subscriptions after a dump and restore, which can give a table its former OID
 // with other attnums. A marker row has the XID that inserted it, and gets another xmin only from a restore.
+//
+// The dump of an earlier release has no marker. A restore loads the records after it has created their table and before it adds the primary key,
+// whereas an applier writes them after both, and pg_upgrade creates both after all rows. REINDEX CONCURRENTLY updates the key's
+// row of pg_constraint, but not that of pg_depend.
 func (s *Store) InvalidateRestoredColumns(ctx context.Context) error {
 	const isMarker = "table_oid = 0 AND source_attnum = $1"
 	var isCurrent bool
@@ -57,7 +61,11 @@ func (s *Store) InvalidateRestoredColumns(ctx context.Context) error {
 	if isCurrent || err != nil {
 		return err
 	}
-	_, err = s.Conn.Exec(ctx, `WITH restored AS (DELETE FROM pgfanout.former_columns WHERE `+isMarker+` AND xmin::text <> source_oid::text RETURNING 1),
+	_, err = s.Conn.Exec(ctx, `WITH markers AS (DELETE FROM pgfanout.former_columns WHERE `+isMarker+` AND xmin::text <> source_oid::text RETURNING 1),
+		restored AS (TABLE markers UNION ALL SELECT 1 FROM pgfanout.replicated_columns r, pg_attribute a, pg_constraint k, pg_depend d
+			WHERE recorded_oid = table_oid AND (attrelid, attname) = (r.tableoid, 'ctid') AND (conrelid, contype) = (r.tableoid, 'p')
+				AND (classid, objid, refobjid, refobjsubid) = (k.tableoid, k.oid, r.tableoid, 1)
+				AND (r.xmin::text::int8 - a.xmin::text::int8) & 4294967295 <= (d.xmin::text::int8 - a.xmin::text::int8) & 4294967295),
 		numbers AS (UPDATE pgfanout.replicated_columns SET recorded_oid = 0 WHERE EXISTS (TABLE restored) AND recorded_oid = table_oid),
 		histories AS (DELETE FROM pgfanout.former_columns WHERE EXISTS (TABLE restored) AND table_oid <> 0),
 		creations AS (DELETE FROM pgfanout.created_columns WHERE EXISTS (TABLE restored)),

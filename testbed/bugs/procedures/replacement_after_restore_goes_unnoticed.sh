@@ -19,7 +19,7 @@ query_both "$schema_sql"
 query_publisher "INSERT INTO t VALUES (1), (2)" "CREATE PUBLICATION p FOR TABLE t WITH (publish_via_partition_root)"
 start_replication
 wait_until 20 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM pgfanout.table_files WHERE has_rows" 1 || fail_setup "the files are not recorded"
-stop_applier
+kill -KILL "$APPLIER_PID"; wait "$APPLIER_PID" # like that of a running applier, the dump lacks the markers of mark_filled_leaves
 is_control || restore_subscriber
 query_subscriber "$replacement_sql" || fail_setup "replace the table"
 start_applier
@@ -30,4 +30,6 @@ check_wait_fails() {
 check_wait_fails 2
 query_publisher "INSERT INTO t VALUES (3)"
 check_wait_fails 3
+[ "$FAULT_COUNT" = 0 ] || exit_with_result
+"$PGFANOUT" resync s --table public.t && wait_for_subscriber 60 && "$PGFANOUT" verify s || record_fault "the remedy fails: $(print_status)"
 exit_with_result

@@ -28,6 +28,29 @@ EXCEPTION WHEN raise_exception OR lock_not_available OR syntax_error_or_access_r
     RETURN has_rows;
 END $$;
 
+-- Marks the leaves in which a row is visible, for the check that follows a dump and restore. has_rows is no such proof, because the
+-- stream can have emptied a leaf since its probe. No applier may write until the next check, which deletes the markers.
+CREATE OR REPLACE FUNCTION pgfanout.mark_filled_leaves(id bigint) RETURNS void LANGUAGE plpgsql SET lock_timeout = '1ms' SET enable_seqscan = off AS $$
+DECLARE
+    deadline constant timestamptz := clock_timestamp() + interval '1 second';
+    leaf regclass;
+    is_filled boolean;
+BEGIN
+    FOR leaf IN SELECT leaf_oid FROM pgfanout.table_files WHERE subscription_id = id AND has_rows IS NOT FALSE LOOP
+        EXIT WHEN clock_timestamp() > deadline;
+        is_filled := false;
+        BEGIN
+            IF pg_relation_size(leaf) > 0 THEN
+                is_filled := pgfanout.query_as_owner(leaf, format('SELECT pg_catalog.count(*) WHERE EXISTS (SELECT FROM ONLY %1$s WHERE ctid < ''(8,0)''
+                    UNION ALL SELECT FROM ONLY %1$s WHERE ctid > ''(%2$s,0)'')', leaf, greatest(pg_relation_size(leaf) / current_setting('block_size')::int - 256, 8))) > 0;
+            END IF;
+            RAISE EXCEPTION 'release the lock on the table';
+        EXCEPTION WHEN raise_exception OR lock_not_available OR syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+        END;
+        INSERT INTO pgfanout.unlogged_markers SELECT id, 'filled ' || leaf::oid WHERE is_filled ON CONFLICT DO NOTHING;
+    END LOOP;
+END $$;
+
 -- The number of VACUUM and ANALYZE runs, which overwrite reltuples. VACUUM FULL is not among them.
 CREATE OR REPLACE FUNCTION pgfanout.count_maintenance(leaf oid) RETURNS bigint LANGUAGE sql STABLE AS $$
     SELECT CASE WHEN current_setting('track_counts')::boolean THEN
@@ -100,6 +123,7 @@ DECLARE
     has_lost_rows boolean;
     restored_truncated_oids oid[];
     restored_filled_oids oid[];
+    restored_renamed_files pgfanout.table_files[];
     locked_oids oid[];
     former_oids oid[];
 BEGIN
@@ -123,11 +147,18 @@ BEGIN
         -- A restored table that no longer exists is compared like any other dropped one.
         UPDATE pgfanout.table_files f SET recorded_oid = table_oid WHERE subscription_id = id AND NOT EXISTS (SELECT FROM pg_class WHERE oid = f.table_oid)
             AND NOT EXISTS (SELECT FROM pgfanout.table_files WHERE subscription_id = id AND recorded_oid = f.table_oid);
-        -- A dump has no names of the leaves, so only their number can show that one with rows is missing.
+        -- A dump has no names of the leaves, so only their number can show that one with rows is missing. An empty leaf
+        -- whose OID follows that of a restored index was created after the restore.
         UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND table_oid = ANY (ARRAY(
             SELECT table_oid FROM pgfanout.table_files WHERE subscription_id = id AND table_oid <> recorded_oid AND leaf_oid <> recorded_oid AND has_rows
-            EXCEPT ALL SELECT table_oid FROM pgfanout.list_table_files(id) WHERE leaf_oid <> recorded_oid));
+            EXCEPT ALL SELECT table_oid FROM pgfanout.list_table_files(id) WHERE leaf_oid <> recorded_oid
+                AND CASE WHEN leaf_oid > 'pgfanout.table_files_pkey'::regclass::oid THEN pgfanout.probe_rows(leaf_oid) IS NOT FALSE ELSE true END));
+        UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND table_oid = ANY (ARRAY(
+            SELECT table_oid FROM pgfanout.table_files WHERE subscription_id = id AND table_oid <> recorded_oid
+                AND (id, 'filled ' || leaf_oid) IN (TABLE pgfanout.unlogged_markers)
+            EXCEPT ALL SELECT table_oid FROM pgfanout.list_table_files(id) WHERE pgfanout.probe_rows(leaf_oid) IS NOT FALSE));
     END IF;
+    DELETE FROM pgfanout.unlogged_markers WHERE subscription_id = id AND event LIKE 'filled %';
     -- One snapshot shows an applier's DDL together with its row in accepted_tables.
     FOR pair IN WITH accepted AS (DELETE FROM pgfanout.accepted_tables
             WHERE table_oid IN (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = id) RETURNING table_oid),
@@ -148,6 +179,11 @@ BEGIN
             CONTINUE WHEN actual.leaf_oid = ANY (locked_oids);
         END IF;
         IF stored.table_oid <> stored.recorded_oid THEN
+            IF NOT pair.is_accepted AND (SELECT (relnamespace::regnamespace::text, relname) <> (quote_ident(stored.namespace_name), stored.table_name)
+                FROM pg_class WHERE oid = stored.table_oid)
+            THEN
+                restored_renamed_files := restored_renamed_files || stored;
+            END IF;
             IF stored.is_truncated AND NOT pair.is_accepted THEN
                 restored_truncated_oids := restored_truncated_oids || stored.table_oid::oid;
             ELSIF stored.has_rows AND NOT pair.is_accepted THEN
@@ -186,7 +222,12 @@ BEGIN
             WHERE subscription_id = id AND CASE WHEN file_node <> leaf_oid AND pg_stat_get_tuples_inserted(leaf_oid) > pg_stat_get_tuples_deleted(leaf_oid)
                 AND recorded_oid = ANY (restored_filled_oids) THEN NOT pgfanout.probe_rows(leaf_oid) END);
     END IF;
-    IF restored_truncated_oids IS NOT NULL THEN
+    -- The next comparison looks for a successor under the name in the dump.
+    IF restored_renamed_files IS NOT NULL THEN
+        UPDATE pgfanout.table_files f SET namespace_name = r.namespace_name, table_name = r.table_name FROM unnest(restored_renamed_files) r
+        WHERE f.subscription_id = id AND f.recorded_oid = r.table_oid;
+    END IF;
+    IF restored_truncated_oids IS NOT NULL OR restored_renamed_files IS NOT NULL THEN
         UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND recorded_oid = ANY (restored_truncated_oids);
         RETURN QUERY SELECT * FROM pgfanout.check_table_files(id);
     END IF;
