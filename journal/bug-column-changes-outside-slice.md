@@ -23,7 +23,8 @@ It had only replaced a visible stop, so it was undone. Those scripts are in `def
 
 - `returning_table_stops_at_incompatible_type`, for a column that the applier has not created, or of a parent.
 - `returning_leaf_stops_after_rename_in_root`. A leaf's column numbers need not be those of its root, and a guess could overwrite retired values. No fix was tried.
-- `returning_leaf_stops_after_restore`. A restore replaces every `xmin`, the only proof that the subscriber has not written the table. No fix was tried.
+- `returning_leaf_stops_after_restore`. A restore replaces every `xmin`, the only proof that the subscriber has not written the table. Two fixes were considered, and not built.
+  Exempting the rows that the restore has loaded would let the copy delete those that the subscriber wrote before the dump. A digest of the rows would be a proof, but needs a new record and a full scan at each retirement.
 
 **Test.** `returning_columns.txt`, `ranges/returning_root_stops_at_dropped_column` and `ranges/returning_table_gets_extra_column`.
 

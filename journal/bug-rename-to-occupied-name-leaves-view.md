@@ -22,4 +22,6 @@ the repair SQL relabeled the replicated rows, and no copy followed (`label_repai
 The same tester found two more faults of the undone stop for labels, which `clients/shared_label_repairs_rename_replicated_values` and `clients/label_repair_empties_view_at_reverted_rename` guard against.
 The open bug also affects functions and generated columns (`clients/rename_to_existing_label_leaves_function_stale`).
 
-Also open: a restored subscriber that already has the renames stops (`clients/column_repair_after_restore_misdirects_view`, `VARIANT=no_stop`), which 0.3.0 does not. Dropping the view only led to a second stop.
+A restored subscriber that already had two such renames stopped (`clients/column_repair_after_restore_misdirects_view`, `VARIANT=no_stop`), which 0.3.0 did not. Dropping the view only led to a second stop.
+At the first rename the copy added the missing former column and recorded it, so at the second the real one seemed to be the subscriber's own.
+Such a substitute now gets no record before the end of the copy, and its rename to a name that was published at the copy's start is skipped. As in 0.3.0, it remains as an empty column.

@@ -36,7 +36,7 @@ func (e columnEditor) nameColumns(change *schema.TableChange, changed *changedTa
 		e.schema.formerGeneratedColumns = append(e.schema.formerGeneratedColumns, g.FormerGeneratedColumns...)
 	})
 	if err == nil {
-		err = e.requireNoFormerColumnReaders(change)
+		err = e.requireNoFormerColumnReaders(change, changed.change.Before)
 	}
 	if err == nil {
 		err = e.runOptional(func(g *ddl.Generator) { g.ReleaseInheritedColumns(change) })
@@ -181,6 +181,9 @@ func (e columnEditor) recordNewColumns(change *schema.TableChange, previous *ddl
 	numbers := store.ColumnNumbers{}
 	for _, after := range change.After.Table.Columns {
 		if column := table.FindColumn(after.Name); column != nil && (change.IsColumnNew(after.Number) || change.Rows == schema.RowsCopied) {
+			if previous.LacksUnrecordedColumn(change, after.Number, column) {
+				continue
+			}
 			numbers[after.Number] = column.Number
 			if err = e.recordReplacedColumn(change, table, after); err != nil {
 				return err

@@ -14,10 +14,14 @@ import (
 
 // If the subscriber's own column has the new name, a copy replaces the rename. A view would go on reading the former one.
 
-// requireNoFormerColumnReaders precedes the renames of a table's columns.
-func (e columnEditor) requireNoFormerColumnReaders(change *schema.TableChange) error {
+// requireNoFormerColumnReaders precedes the renames of a table's columns. firstVersion is the entry's first Before, or nil.
+func (e columnEditor) requireNoFormerColumnReaders(change *schema.TableChange, firstVersion *schema.SliceTable) error {
 	table, err := e.readTable(change)
 	for _, rename := range table.ListOccupiedRenames(change) {
+		// The applier has only added a substitute for the column, and the occupant's name was a published one, so an operator has made the rename.
+		if rename.Column.IsCreated && !table.HasColumnRecord(rename.Column) && firstVersion != nil && firstVersion.Table.FindColumn(rename.Occupant.Name) >= 0 {
+			continue
+		}
 		err := e.checkOccupiedRename(change, table, rename)
 		// The repair SQL would misdirect the readers of an occupant that is the renamed column itself.
 		if _, isRefused := errors.AsType[*failure.Error](err); isRefused && change.Rows == schema.RowsCopied {

@@ -19,3 +19,10 @@ func (t *Table) ListOccupiedRenames(change *schema.TableChange) (renames []Occup
 	}
 	return renames
 }
+
+// LacksUnrecordedColumn reports whether change, which is part of a copy, has added column in place of the publisher's column publisherNumber that t
+// has already received. t may be nil. Without records an operator may have renamed that one, so the copy itself records the counterpart.
+func (t *Table) LacksUnrecordedColumn(change *schema.TableChange, publisherNumber int16, column *Column) bool {
+	return t != nil && t.IsReplicated && len(t.Records) == 0 && change.Rows == schema.RowsCopied && change.Before != nil &&
+		!change.IsColumnNew(publisherNumber) && column.Number > t.GetLastColumnNumber()
+}

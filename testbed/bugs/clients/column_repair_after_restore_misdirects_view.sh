@@ -34,4 +34,7 @@ start_applier
 apply_repair_sql
 actual=$(query_subscriber "TABLE prices")
 [ "$actual" = "1|10|20" ] || record_fault "view prices: expected 1|10|20, actual $actual; $(print_status)"
+query_publisher "UPDATE item SET price = 21" "ALTER TABLE item RENAME price TO amount" "INSERT INTO item VALUES (2, 30, 40)"
+wait_for_subscriber 60 && has_result "$SUBSCRIBER_PORT" "SELECT array_agg(prices ORDER BY id) = ARRAY[(1, 10, 21), (2, 30, 40)]::prices[] FROM prices" t ||
+  record_fault "view prices after later changes: $(query_subscriber "TABLE prices"); $(print_status)"
 exit_with_result
