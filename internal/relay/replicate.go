@@ -33,8 +33,11 @@ const (
 	reopenInterval = 3 * time.Second
 	// minAvailableSpace is the free space without which ingestion does not resume after a full disk.
 	minAvailableSpace = 1 << 20
-	// inspectionTimeout limits the queries that precede an attempt.
-	inspectionTimeout = 5 * time.Second
+	// inspectionTimeout limits the connection that precedes an attempt. Its queries have that, and the time of inspectionRoundTripCount round trips.
+	inspectionTimeout        = 5 * time.Second
+	inspectionRoundTripCount = 50
+	// maxRoundTripTime bounds that term if a paused server delays the measurement.
+	maxRoundTripTime = 500 * time.Millisecond
 	// interruptInterval is the interval at which ingestion checks for a reason to stop.
 	interruptInterval = 100 * time.Millisecond
 )
@@ -202,13 +205,19 @@ func (p *replicator) inspectPrimary(ctx context.Context) (inspected inspection, 
 	if err != nil {
 		return inspected, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	connectContext, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	conn, err := observed.Host.Connect(ctx, nil)
+	conn, err := observed.Host.Connect(connectContext, nil)
 	if err != nil {
 		return inspected, err
 	}
 	defer sqlconn.Close(conn)
+	sentAt := time.Now()
+	if err := conn.Ping(connectContext); err != nil {
+		return inspected, err
+	}
+	ctx, cancel = context.WithTimeout(ctx, inspectionTimeout+inspectionRoundTripCount*min(time.Since(sentAt), maxRoundTripTime))
+	defer cancel()
 	findings, err := publisher.Check(ctx, conn)
 	for _, finding := range findings {
 		if (finding.Subject == publisher.SubjectWALLevel || finding.Subject == publisher.SubjectSlotLimit) && p.unusableErr == nil {
