@@ -75,7 +75,7 @@ func Run(ctx context.Context, options Options, logger *slog.Logger) (err error) 
 	if err != nil {
 		return err
 	}
-	defer directory.Close()
+	defer unlockDirectory(directory)
 	work, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer fail(nil)
 	c := &coordinator{
@@ -114,7 +114,7 @@ func Run(ctx context.Context, options Options, logger *slog.Logger) (err error) 
 	return c.runPhases(ctx, work)
 }
 
-// lockDirectory creates path and locks it until the result is closed.
+// lockDirectory creates path and locks it until unlockDirectory.
 func lockDirectory(path string) (*os.File, error) {
 	if err := vfs.OS.MkdirAll(path); err != nil {
 		return nil, err
@@ -127,6 +127,12 @@ func lockDirectory(path string) (*os.File, error) {
 		return nil, errors.Join(fmt.Errorf("lock --data-directory %s, which another coordinator may be using: %w", path, err), directory.Close())
 	}
 	return directory, nil
+}
+
+// unlockDirectory unlocks explicitly, because a forked child shares the descriptor until it executes its program.
+func unlockDirectory(directory *os.File) {
+	_ = unix.Flock(int(directory.Fd()), unix.LOCK_UN) // fails only for an invalid descriptor
+	_ = directory.Close()
 }
 
 // runPhases recovers, pays and shuts down. The context work outlasts ctx by shutdownTimeout.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"pgfanout/internal/base/pg"
 )
 
@@ -144,5 +146,21 @@ func TestInvalidSetupNamesTheFix(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "secret") {
 			t.Errorf("expected an error that names %s, actual %v", expected, err)
 		}
+	}
+}
+
+func TestDuplicateDescriptorDoesNotKeepDirectoryLocked(t *testing.T) {
+	path := t.TempDir()
+	for range 2 {
+		directory, err := lockDirectory(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		duplicate, err := unix.FcntlInt(directory.Fd(), unix.F_DUPFD_CLOEXEC, 0) // as in a forked child
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = unix.Close(duplicate) })
+		unlockDirectory(directory)
 	}
 }
