@@ -6,6 +6,12 @@
 
 **Cause.** `reconcileTables` looks for missed renames only in tables that the copy could not map.
 
-**Open.** No fix was built, because it was found too late to test one.
+**Fix.** A resync stages a table unmapped if a published name selects the recorded counterpart of another column, so the Copy entry renames the columns.
+That includes a column which has taken the name of a dropped one. A restore invalidates the recorded numbers but keeps their order.
+If the names contradict that order and an object reads such a column, the resync stops with the renames as repair SQL. The applier does not run them, because an operator may have reordered the columns.
 
-**Test.** That script, as an expected failure.
+**Limit.** Under `schema_changes = "none"` only a restored table is checked. After a restore, an inheritance child is checked only through its parent. A publisher with other OIDs is matched by name.
+
+**Test.** That script, and `missed_renames.txt`.
+
+**Cost.** One more query for each table of a resync. Such a table is merged instead of swapped. A view on the dropped column whose name was taken stops the resync, as it stops the stream.

@@ -9,9 +9,11 @@
 **Fix.** The rows of a retired table with another OID first move to `NAME_retired_N`, as when the stream reuses a table. A table with a retired column of a published name is staged unmapped,
 and so reconciled, which renames that column. Neither a renamed retired column nor a newly published one counts as subscriber-only in the checks of a copy; for a partition, that caused a false stop.
 
-**Limit.** An object that was also dropped in the skipped range has never been retired, and is replaced. A restored publisher has other OIDs too, so saving every such table could double the database.
-The retired column of an inheritance parent is replaced too if a child still receives it.
+A table that was also dropped in the skipped range is retired first, and so saved too. A parent is reconciled even if an inheritance child keeps the column.
 
-**Test.** That script, and `reused_names.txt`.
+**Limit.** If several tables all have other OIDs, the publisher counts as restored, because saving them would double the database; their rows are replaced, as are those from another cluster.
+A column that was both dropped and added in the skipped range is replaced. Retiring it would stop the resync at every view that reads it.
 
-**Cost.** A copy of the retired rows. Without the privilege for that DDL, the `resync` stops with repair SQL.
+**Test.** That script, `reused_names.txt` and `missed_drops.txt`.
+
+**Cost.** A copy of the retired rows, also for a table that was only rebuilt under its name in the skipped range. Without the privilege for that DDL, or under `schema_changes = "none"`, the `resync` stops with repair SQL.

@@ -6,6 +6,7 @@
 
 **Cause,** by reading. `listRetiredColumnReceivers` lets the child keep the name, and the child's change then adds it.
 
-**Open.** No fix was built. The change that caused it stays, because it belongs to the fix that keeps retired data in a `resync`.
+**Fix.** In a resync, a table whose own change adds the column no longer counts as a receiver of the retired one. A first version corrected only `listRetiredColumnReceivers`,
+and `requireWholeHierarchy` then stopped if the parent was reconciled first.
 
-**Test.** That script, as an expected failure.
+**Test.** That script, and `missed_drops.txt`.

@@ -7,6 +7,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -106,13 +107,47 @@ func (b *tableBinder) prepareResync() error {
 	if err != nil {
 		return err
 	}
+	if err = b.requireNoRestoredExchange(); err != nil {
+		return err
+	}
 	if err = b.unbindReassignedTypes(); err != nil {
+		return err
+	}
+	if err = b.retireReplacedTables(bound); err != nil {
 		return err
 	}
 	if err = b.saveReusedTables(bound); err != nil {
 		return err
 	}
 	return b.detachPublishedPartitions()
+}
+
+// retireReplacedTables retires the tables that have left the slice in the skipped range, and whose names other tables have taken.
+// If several tables all have other OIDs, the publisher counts as restored from a dump, and saving their rows would double the database.
+func (b *tableBinder) retireReplacedTables(bound []*store.BoundTable) error {
+	isPublished := map[pg.OID]bool{}
+	for oid, name := range b.expectedNames {
+		isPublished[oid] = true
+		if change := b.copied[name]; change != nil {
+			for _, partition := range change.Partitions {
+				isPublished[partition.OID] = true
+			}
+		}
+	}
+	replaced := slices.DeleteFunc(slices.Clone(bound), func(table *store.BoundTable) bool {
+		return b.copied[table.TableName] == nil || !table.IsOwned() || table.PublisherOID == 0 || isPublished[table.PublisherOID]
+	})
+	hasKeptOID := slices.ContainsFunc(bound, func(table *store.BoundTable) bool { return table.PublisherOID != 0 && isPublished[table.PublisherOID] })
+	if b.mode == config.SchemaChangesAll || len(replaced) > 1 && !hasKeptOID {
+		return nil
+	}
+	for _, table := range replaced {
+		table.State = store.ObjectRetired
+		if err := (tableClaimer{b.ddlRunner}).retireTable(&ddl.Table{OID: table.OID}, table.PublisherOID); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // saveReusedTables saves the rows of the retired tables whose names now belong to other tables of the publisher.

@@ -30,7 +30,7 @@ func (e *ddlRunner) requireWholeHierarchy(rootSQL, retiredColumn string) error {
 	unchanged := slices.DeleteFunc(members, func(name schema.TableName) bool { return e.schema.messageTables[name] && !isDivergent[name] })
 	if len(unchanged) > 0 && retiredColumn != "" {
 		var receivers []schema.TableName
-		receivers, err = e.store.ListColumnReceivers(e.sessionContext, rootSQL, retiredColumn)
+		receivers, err = e.listColumnReceivers(rootSQL, retiredColumn)
 		unchanged = slices.DeleteFunc(unchanged, func(name schema.TableName) bool { return !slices.Contains(receivers, name) })
 	}
 	if len(unchanged) > 0 && len(e.changes) == 1 && err == nil {

@@ -113,7 +113,7 @@ func (e *ddlRunner) readColumnRetention(removal *ddl.ColumnRemoval) (map[pg.OID]
 // listRetiredColumnReceivers returns the tables at or below rootSQL that published a retired column before the entry, and have not dropped it since.
 func (e *ddlRunner) listRetiredColumnReceivers(rootSQL, column string) ([]schema.TableName, error) {
 	if e.getSettings().Generation == 0 { // a resync has no position
-		return e.store.ListColumnReceivers(e.sessionContext, rootSQL, column)
+		return e.listColumnReceivers(rootSQL, column)
 	}
 	names, err := e.store.ListTablesWithoutSourceDrop(e.sessionContext, rootSQL, column)
 	if len(names) == 0 {
@@ -121,4 +121,12 @@ func (e *ddlRunner) listRetiredColumnReceivers(rootSQL, column string) ([]schema
 	}
 	isPublished, err := e.listTargets(e.sessionContext, 0, []byte(column))
 	return slices.DeleteFunc(names, func(name schema.TableName) bool { return !isPublished[name] }), err
+}
+
+// listColumnReceivers omits the tables that a resync gives another column of that name, and so have dropped this one in the skipped range.
+func (e *ddlRunner) listColumnReceivers(rootSQL, column string) ([]schema.TableName, error) {
+	names, err := e.store.ListColumnReceivers(e.sessionContext, rootSQL, column)
+	return slices.DeleteFunc(names, func(name schema.TableName) bool {
+		return e.getSettings().Generation == 0 && slices.Contains(e.schema.lackedColumns[name], column)
+	}), err
 }

@@ -31,6 +31,11 @@ func (e typeEditor) commitLabels() error {
 		err = e.requireOwnTypes(generator)
 	}
 	for _, label := range labels {
+		if err == nil {
+			err = e.requireNoFormerLabelReaders(label)
+		}
+	}
+	for _, label := range labels {
 		if err == nil && !label.IsCommitted() {
 			e.catalog = nil
 			err = e.commitLabel(label)

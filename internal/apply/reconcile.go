@@ -20,6 +20,7 @@ func (w *entryWriter) reconcileTables() error {
 	}
 	w.writer.Conn.ParseUnnamed(w.copy.staged.GetLockSQL(w.copy.mayLackPartition))
 	w.writer.Conn.QueueUnnamed()
+	w.schema.lackedColumns = map[schema.TableName][]string{}
 	var missedChanges []schema.TableChange
 	definitions := definitionGroups{indexByRoot: map[pg.OID]int{}}
 	for _, message := range w.copy.staged.ListDefinitions(w.copy.hasEntryFailed || w.schema.hasRenamedType) {
@@ -28,6 +29,7 @@ func (w *entryWriter) reconcileTables() error {
 			err = w.queryTransaction(func() error {
 				table, err := newDDLRunner(w, &changes[index]).readTable(&changes[index])
 				definitions.addDefinition(changes[index], table)
+				w.schema.recordLackedColumns(&changes[index], table)
 				missedChanges = w.appendMissedChange(missedChanges, changes[index], table)
 				return err
 			})
@@ -46,6 +48,15 @@ func (w *entryWriter) reconcileTables() error {
 		}
 	}
 	return nil
+}
+
+// recordLackedColumns takes the subscriber's table of definition, or nil.
+func (s *schemaState) recordLackedColumns(definition *schema.TableChange, table *ddl.Table) {
+	for _, column := range definition.After.Table.Columns {
+		if table != nil && table.LacksColumn(definition, column) {
+			s.lackedColumns[table.Name] = append(s.lackedColumns[table.Name], column.Name)
+		}
+	}
 }
 
 // definitionGroups has the changes of each message. One message must convert the replicated partitions of a tree.

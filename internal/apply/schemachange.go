@@ -34,6 +34,8 @@ type schemaState struct {
 	suspendedDependents []ddl.ReplacedDependent
 	// formerGeneratedColumns has those that have followed DROP EXPRESSION, and so hold no values of the subscriber's own.
 	formerGeneratedColumns []store.ColumnID
+	// lackedColumns has, for each table of reconcileTables, the published columns that its change adds.
+	lackedColumns map[schema.TableName][]string
 	// tablesByName has the last of changedTables that has had each name.
 	tablesByName    map[schema.TableName]*changedTable
 	hasRetiredTable bool

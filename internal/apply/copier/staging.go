@@ -263,20 +263,15 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	if err != nil {
 		return err
 	}
-	// The Copy entry reconciles an unmapped table, and so gives a retired column another name.
-	for _, name := range history.RetiredColumns {
-		if !l.Policy.IsInitial || source.FindColumn(name) < 0 {
-			continue
+	// The Copy entry reconciles an unmapped table, and so follows a missed rename, and gives a retired column another name.
+	needsRename := l.Policy.IsInitial && slices.ContainsFunc(history.RetiredColumns, func(name string) bool { return source.FindColumn(name) >= 0 })
+	if !needsRename && l.Policy.IsInitial && l.FollowsSchema && history.IsReplicated {
+		if needsRename, err = l.Policy.StoreID.HasMissedRename(ctx, l.Conn, destination.OID, source, history.RetiredColumns); err != nil {
+			return err
 		}
-		var receivers []schema.TableName // an inheritance child can keep the column, and so its name
-		if history.HasChildren {
-			if receivers, err = (&store.Store{ID: l.Policy.StoreID, Conn: l.Conn}).ListTablesWithoutSourceDrop(ctx, source.Name.Quote(), name); err != nil {
-				return err
-			}
-		}
-		if len(receivers) == 0 {
-			table.setDestination(nil)
-		}
+	}
+	if needsRename {
+		table.setDestination(nil)
 	}
 	if table.isSuccessorOf(history) && table.trackedColumns == nil { // a table with other columns may take the name
 		table.trackedColumns = target.ListTrackedColumns(source, parseDefinition(plan), nil)

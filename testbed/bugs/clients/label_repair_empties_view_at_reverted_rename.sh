@@ -18,9 +18,11 @@ query_publisher "INSERT INTO invoice VALUES (1, 'new')" "CREATE PUBLICATION p FO
 start_replication
 stop_applier
 query_publisher "ALTER TYPE state RENAME VALUE 'new' TO 'open'"
+is_control || query_subscriber "DROP VIEW unpaid" || fail_setup "DROP VIEW" # it would stop the resync
 is_control || "$PGFANOUT" resync s || fail_setup "resync"
 start_applier
 wait_for_subscriber 20 || fail_setup "first rename"
+is_control || query_subscriber "CREATE VIEW unpaid AS SELECT id FROM invoice WHERE state = 'new'" || fail_setup "CREATE VIEW"
 query_publisher "ALTER TYPE state RENAME VALUE 'open' TO 'new'"
 apply_repair_sql
 has_result "$SUBSCRIBER_PORT" "TABLE unpaid" 1 || record_fault "view unpaid lacks row 1: $(query_subscriber "SELECT pg_get_viewdef('unpaid')" | xargs)"
