@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/apply/ddl"
@@ -30,10 +31,12 @@ type ddlRunner struct {
 	isInDoubt         bool                  // the publisher may roll back the entry
 	messageChanges    []*schema.TableChange // unaffected by selectChanges
 	intersectedTables []pg.OID              // see entry.CopyStart
+	departures        []entry.Departure     // likewise
 
 	discardModels     func(...*schema.TableChange)
 	recordPendingCopy func(entry.CopyRequired) error
 	getSettings       func() order.Settings
+	listUnresolved    func() []pg.LSN // the Prepare entries below the position that await their verdicts
 	listSliceTables   func() ([]protocol.TableOrigins, error)
 	listTargets       func(context.Context, pg.LSN, ...[]byte) (map[schema.TableName]bool, error)
 
@@ -47,10 +50,18 @@ type ddlRunner struct {
 
 func newDDLRunner(w *entryWriter, changes ...*schema.TableChange) *ddlRunner {
 	return &ddlRunner{
-		intersectedTables: w.copy.intersectedTables,
+		intersectedTables: w.copy.intersectedTables, departures: w.copy.departures,
 		controlConnection: w.controlConnection, outerConnection: w.tables.controlConnection,
 		header: w.header, info: w.info, schema: &w.schema, logger: w.logger, mode: w.schema.subscription.GetSchemaChanges(),
 		discardModels: w.discardModels, recordPendingCopy: w.recordPendingCopy, getSettings: w.sequencer.GetSettings, listTargets: w.listTargets,
+		listUnresolved: func() []pg.LSN {
+			state := w.sequencer.GetState()
+			lsns := append(state.ListUnresolved(), state.Preempted...)
+			for _, skipped := range state.Skipped {
+				lsns = append(lsns, skipped.LSN)
+			}
+			return slices.AppendSeq(lsns, maps.Keys(w.sequencer.ListAdopted()))
+		},
 		listSliceTables: func() ([]protocol.TableOrigins, error) {
 			return w.relay.getClient().GetOrigins(w.sessionContext, w.subscriptionName)
 		},

@@ -47,7 +47,10 @@ func (e partitionEditor) detachRemovedMembers(parent *parentTable, table *ddl.Ta
 // detachRemovedMember omits a retired partition that has received no rows through an ancestor, or that must keep its rows.
 func (e partitionEditor) detachRemovedMember(parent *parentTable, table *ddl.Table, oid pg.OID) error {
 	member, err := tableDetacher(e).readTableByOID(oid)
-	if member == nil || e.mayGetRowsThroughRoot(parent, member) {
+	if member == nil {
+		return err
+	}
+	if mayGetRows, err := e.mayGetRowsThroughRoot(parent, table, member); mayGetRows || err != nil {
 		return err
 	}
 	if isMember, err := tableClaimer(e).isMember(member); !isMember {

@@ -23,6 +23,8 @@ type parentTable struct {
 	partitions []schema.Partition  // sorted by OID
 	baseline   *schema.SliceTable  // its first state in the entry, which the subscriber's constraints have followed
 	isNew      bool                // the entry has created it on the publisher, published it without leaves, or renamed a table to free its name
+	// hasNoPreparedRows caches the query of mayGetRowsThroughRoot.
+	hasNoPreparedRows *bool
 }
 
 // trackParent takes the partitions from a change that has a Parent and an After.
@@ -33,7 +35,7 @@ func (s *schemaState) trackParent(change *schema.TableChange) {
 	earlier := s.parents[change.GetTableOID()]
 	withoutPartitions := *change
 	withoutPartitions.Partitions = nil
-	parent := &parentTable{&withoutPartitions, change.Partitions, cmp.Or(change.Before, change.After), change.Parent.IsNew || change.Parent.EntersEmpty}
+	parent := &parentTable{&withoutPartitions, change.Partitions, cmp.Or(change.Before, change.After), change.Parent.IsNew || change.Parent.EntersEmpty, nil}
 	if earlier != nil {
 		parent.baseline, parent.isNew = earlier.baseline, parent.isNew || earlier.isNew
 	}
@@ -288,8 +290,12 @@ func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.
 	children, err := e.readTables(names...)
 	for index := 0; err == nil && index < len(names); index++ {
 		partition, isListed := listed[names[index]]
-		if !isListed && e.mayGetRowsThroughRoot(parent, children[names[index]]) {
-			continue
+		if !isListed {
+			if mayGetRows, err := e.mayGetRowsThroughRoot(parent, table, children[names[index]]); err != nil {
+				return err
+			} else if mayGetRows {
+				continue
+			}
 		}
 		if err = tableClaimer(e).recordRetiredMembers(children[names[index]]); err != nil {
 			return err

@@ -67,11 +67,37 @@ func (w *entryWriter) recordDepartures(changes []*schema.TableChange) error {
 }
 
 // mayGetRowsThroughRoot reports whether a partition of parent has left the slice with a root through which a prepared transaction can still write it.
-func (e partitionEditor) mayGetRowsThroughRoot(parent *parentTable, partition *ddl.Table) bool {
+// table is the subscriber's counterpart of parent.
+func (e partitionEditor) mayGetRowsThroughRoot(parent *parentTable, table, partition *ddl.Table) (bool, error) {
 	described := parent.change.Parent
 	hasDeparted := func(oid pg.OID) bool { return e.mayGetPreparedRows[oid] }
-	return !described.IsPublished && partition.Ownership.State == store.ObjectRetired && !e.schema.messageTables[partition.Name] &&
-		(hasDeparted(parent.change.GetTableOID()) || slices.ContainsFunc(described.AncestorOIDs, hasDeparted))
+	if described.IsPublished || partition.Ownership.State != store.ObjectRetired || e.schema.messageTables[partition.Name] ||
+		!hasDeparted(parent.change.GetTableOID()) && !slices.ContainsFunc(described.AncestorOIDs, hasDeparted) {
+		return false, nil
+	}
+	if !e.hasReceivedEarlierPrepares() || table.PartitionStrategy == 0 {
+		return true, nil
+	}
+	if parent.hasNoPreparedRows == nil {
+		hasNoRows, err := e.store.ArePreparedOutsideTree(e.sessionContext, e.listUnresolved(), table.OID)
+		if err != nil {
+			return true, err
+		}
+		parent.hasNoPreparedRows = &hasNoRows
+	}
+	return !*parent.hasNoPreparedRows, nil
+}
+
+// hasReceivedEarlierPrepares reports whether each PREPARE before a departure is below the position, and the stream has omitted none of
+// its tables. For a Copy entry, the stream must have been held at the entry of its departures.
+func (e *ddlRunner) hasReceivedEarlierPrepares() bool {
+	settings := e.getSettings()
+	if !settings.IsTwoPhase || e.header.Kind != entry.Commit && e.header.Kind != entry.Copy {
+		return false
+	}
+	return !slices.ContainsFunc(settings.CopyTables, func(pending entry.PendingCopy) bool {
+		return pending.Mode != entry.CopyModeHold || slices.ContainsFunc(e.departures, func(departure entry.Departure) bool { return departure.LSN != pending.LSN })
+	})
 }
 
 // forgetDeparture records that the subscriber no longer has the rows of a retired table.

@@ -22,6 +22,13 @@ func (s *Store) ListOwnTransactions(ctx context.Context) (map[pg.LSN]order.OwnTr
 	return transactions, err
 }
 
+// ArePreparedOutsideTree reports whether the transaction of each of prepareLSNs is prepared, and has no lock in the partition tree of table.
+func (s *Store) ArePreparedOutsideTree(ctx context.Context, prepareLSNs []pg.LSN, table pg.OID) (bool, error) {
+	holders, err := s.ID.listLockHolders(ctx, s.Conn, nil,
+		"CASE WHEN pid IS NULL AND locktype = 'relation' THEN pg_catalog.pg_partition_root(relation) = pg_catalog.pg_partition_root($1::oid) END", table)
+	return err == nil && !slices.ContainsFunc(prepareLSNs, func(lsn pg.LSN) bool { return holders[lsn] == nil || holders[lsn].selectedLocks != nil }), err
+}
+
 // lockHolder is a prepared transaction with some of its locks.
 type lockHolder struct {
 	order.OwnTransaction
