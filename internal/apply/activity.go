@@ -17,6 +17,7 @@ type activity struct {
 	responseCount    atomic.Int64 // of the server's responses to those, and of the parts of a long write
 	planSize         atomic.Int64 // see target.Writer
 	isPruningBlocked atomic.Bool  // see target.Writer
+	hasRestorer      atomic.Bool  // whether an objectRestorer runs
 	hotRows          target.HotRowDetector
 }
 

@@ -97,6 +97,9 @@ func (m *monitor) checkAll(ctx context.Context) error {
 	}
 	if start := time.Now(); start.After(m.nextTableCheck) {
 		hasChanged, err := m.tables.hasTableChanged(ctx, m.conn)
+		if err == nil && !hasChanged {
+			hasChanged, err = m.needsRestorer(ctx)
+		}
 		if err != nil {
 			return err
 		}

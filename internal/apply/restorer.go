@@ -31,10 +31,19 @@ func (s *session) startSchemaTasks(connector *connector) error {
 	return s.control.runWithTimeout(func(ctx context.Context) error {
 		hasObjects, err := s.control.store.HasDroppedObjects(ctx)
 		if hasObjects {
+			connector.activity.hasRestorer.Store(true)
 			s.group.startTask((&objectRestorer{connector, s.progress.getAppliedLSN}).restoreObjects)
 		}
 		return err
 	})
+}
+
+// needsRestorer reports whether repair SQL has saved objects since startSchemaTasks, or since the restorer has finished.
+func (m *monitor) needsRestorer(ctx context.Context) (bool, error) {
+	if m.activity.hasRestorer.Load() {
+		return false, nil
+	}
+	return (&store.Store{ID: m.store.ID, Conn: m.conn}).HasDroppedObjects(ctx)
 }
 
 // restoreObjects holds a connection until no object is left.
@@ -53,6 +62,7 @@ func (r *objectRestorer) restoreObjects() error {
 	}
 	sqlconn.Close(conn)
 	if err == nil {
+		r.connector.activity.hasRestorer.Store(false)
 		<-ctx.Done()
 	}
 	return cmp.Or(err, ctx.Err())

@@ -30,6 +30,7 @@ const stepTimeout = time.Minute
 //	key NAME VALUE                                   sets a key of the subscription
 //	subscriber_role NAME                             selects the applier's role
 //	repair                                           runs on the subscriber the SQL that the status of a stop has
+//	read_repair                                      saves that SQL for the next repair step
 //	role NAME                                        selects the relay's role on the publisher
 //	start                                            starts the daemons that are not running
 //	start_relay                                      starts the relay, and waits until it decodes
@@ -68,6 +69,8 @@ type scenario struct {
 	top   *topology.Topology
 	conns map[string]*pgx.Conn
 	stop  reportedStop
+
+	savedRepairSQL string
 }
 
 // createScenario consumes the server steps, and returns the others.
@@ -128,6 +131,8 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 		return s.runStep(ctx, "key dsn "+subscriber.GetDSN()+" user="+argument)
 	case "repair":
 		return s.runRepair(ctx)
+	case "read_repair":
+		return s.readRepair(ctx)
 	case "role":
 		s.top.Keys["publisher"] = topology.Keys{"dsn": s.top.Publisher.GetDSN() + " user=" + argument}
 		return s.top.WriteConfig()
@@ -188,6 +193,17 @@ func (s *scenario) checkStop(ctx context.Context, fragment string) error {
 var repairPattern = regexp.MustCompile(`"repair_sql": ?("(?:[^"\\]|\\.)*")`)
 
 func (s *scenario) runRepair(ctx context.Context) error {
+	if s.savedRepairSQL == "" {
+		if err := s.readRepair(ctx); err != nil {
+			return err
+		}
+	}
+	sql := s.savedRepairSQL
+	s.savedRepairSQL = ""
+	return s.runStep(ctx, "s> "+sql)
+}
+
+func (s *scenario) readRepair(ctx context.Context) error {
 	result, err := s.top.RunCommand(ctx, "status", "--json")
 	if err != nil {
 		return err
@@ -196,9 +212,5 @@ func (s *scenario) runRepair(ctx context.Context) error {
 	if match == nil {
 		return fmt.Errorf("expected repair_sql, actual %s", result.Stdout)
 	}
-	var sql string
-	if err = json.Unmarshal([]byte(match[1]), &sql); err != nil {
-		return err
-	}
-	return s.runStep(ctx, "s> "+sql)
+	return json.Unmarshal([]byte(match[1]), &s.savedRepairSQL)
 }

@@ -256,7 +256,7 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 		}
 	}
 	// Schema changes before the snapshot may still convert the table's columns.
-	if !hasOwnerCode && (l.Policy.IsInitial && !destination.LacksLabel() || destination.HasSourceTypes()) {
+	if !hasOwnerCode && (l.Policy.IsInitial && !destination.HasOtherLabels(parseDefinition(plan)) || destination.HasSourceTypes()) {
 		table.setDestination(destination)
 	}
 	history, err := l.Policy.StoreID.ReadTableHistory(ctx, l.Conn, destination.OID)

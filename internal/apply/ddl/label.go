@@ -125,7 +125,7 @@ func (c *Catalog) findReusedLabel(change *schema.TableChange, hasEarlierVersion 
 	}
 	for _, t := range listUserTypes(change.After.Table) {
 		existing, labels := c.FindOwnedType(t), listLabels(change.After, t)
-		if existing == nil || existing.Kind != schema.KindEnum || hasEarlierVersion[t.OID] || hasSameLabelOrder(existing.Labels, labels) {
+		if existing == nil || existing.Kind != schema.KindEnum || hasEarlierVersion[t.OID] || schema.HasSameLabelOrder(existing.Labels, labels) {
 			continue
 		}
 		recorded := existing.getSourceNames(t)
@@ -137,10 +137,10 @@ func (c *Catalog) findReusedLabel(change *schema.TableChange, hasEarlierVersion 
 		for _, label := range t.Labels { // in order of creation
 			isVisited[label.Name] = recorded == nil || slices.Contains(recorded, label.Name)
 			lacksLabel = lacksLabel || !slices.Contains(existing.Labels, label.Name)
-			if hasSameLabelOrder(slices.DeleteFunc(slices.Clone(labels), func(name string) bool { return !isVisited[name] }), existing.Labels) {
+			if schema.HasSameLabelOrder(slices.DeleteFunc(slices.Clone(labels), func(name string) bool { return !isVisited[name] }), existing.Labels) {
 				continue
 			}
-			if needsConfirmation || isUnrecordedCreation && lacksLabel || recorded != nil && hasSameLabelOrder(existing.Labels, recorded) {
+			if needsConfirmation || isUnrecordedCreation && lacksLabel || recorded != nil && schema.HasSameLabelOrder(existing.Labels, recorded) {
 				return existing, label
 			}
 			break // the subscriber has an order of its own

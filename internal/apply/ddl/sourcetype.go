@@ -77,18 +77,3 @@ func (c *Catalog) hasMissedFieldRename(source *schema.Type) bool {
 	}
 	return false
 }
-
-// hasSameLabelOrder compares the labels that both lists have.
-func hasSameLabelOrder(a, b []string) bool {
-	indexByLabel := make(map[string]int, len(b))
-	for index, label := range b {
-		indexByLabel[label] = index
-	}
-	var indexes []int
-	for _, label := range a {
-		if index, exists := indexByLabel[label]; exists {
-			indexes = append(indexes, index)
-		}
-	}
-	return slices.IsSorted(indexes)
-}

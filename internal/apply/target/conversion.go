@@ -26,7 +26,7 @@ type typeNode struct {
 	PartOIDs      []pg.OID
 	PartNames     []string
 	PartModifiers []int32
-	Labels        []string
+	Labels        []string // in sort order
 
 	parts []*typeNode
 	// checkValue, unless nil, refuses a value of this base type that the subscriber would silently change.
@@ -46,7 +46,7 @@ SELECT t.oid, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = t.t
   (SELECT count(*) > 0 FROM pg_catalog.pg_opclass WHERE opcmethod = ` + btreeOID + ` AND opcintype = t.oid AND opcdefault AND opcnamespace = t.typnamespace
     AND opcname = (t.typname || '_ops')::name),
   (SELECT relkind <> 'c' FROM pg_catalog.pg_class WHERE oid = t.typrelid) IS TRUE,
-  oids, names, modifiers, ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum WHERE enumtypid = t.oid)
+  oids, names, modifiers, ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)
 FROM pg_catalog.pg_type t, LATERAL (SELECT t.typinput = 'pg_catalog.array_in'::regproc) kind(is_array), LATERAL (
   SELECT array_agg(part ORDER BY number), array_agg(name ORDER BY number), array_agg(modifier ORDER BY number) FROM (
     SELECT atttypid, attname::text, atttypmod, attnum FROM pg_catalog.pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped

@@ -21,29 +21,38 @@ func (t *Table) HasSourceTypes() bool {
 	})
 }
 
-// LacksLabel reports whether a column that contains an enum cannot store one of the publisher's labels so far.
-func (t *Table) LacksLabel() bool {
+// HasOtherLabels reports whether a column contains an enum that lacks one of the publisher's labels, or has them in another order
+// than definition, which may be nil. The Copy entry or its repair SQL can then rename labels, and so change the stored values.
+func (t *Table) HasOtherLabels(definition *schema.Definition) bool {
+	var enums []schema.Enum
+	if definition != nil {
+		enums = definition.Enums
+	}
 	return slices.ContainsFunc(t.definition.columns, func(row columnRow) bool {
 		index := t.Source.FindColumn(row.Name)
-		return index >= 0 && row.columnType.lacksLabelOf(t.Source.Columns[index].Type)
+		return index >= 0 && row.columnType.hasOtherLabels(t.Source.Columns[index].Type, enums)
 	})
 }
 
-// lacksLabelOf compares the enums at any level. source may be nil.
-func (n *typeNode) lacksLabelOf(source *schema.Type) bool {
+// hasOtherLabels compares the enums at any level. source may be nil.
+func (n *typeNode) hasOtherLabels(source *schema.Type, enums []schema.Enum) bool {
 	if source == nil {
 		return false
 	} else if n.Kind == schema.KindDomain {
-		return n.parts[0].lacksLabelOf(source)
+		return n.parts[0].hasOtherLabels(source, enums)
 	}
 	source = source.GetBaseType()
 	for index, part := range n.parts {
 		isOutdated := func(field schema.Field) bool {
-			return field.Name == n.PartNames[index] && part.lacksLabelOf(field.Type)
+			return field.Name == n.PartNames[index] && part.hasOtherLabels(field.Type, enums)
 		}
-		if part.lacksLabelOf(source.Element) || slices.ContainsFunc(source.Fields, isOutdated) {
+		if part.hasOtherLabels(source.Element, enums) || slices.ContainsFunc(source.Fields, isOutdated) {
 			return true
 		}
 	}
-	return len(n.Labels) > 0 && slices.ContainsFunc(source.Labels, func(label schema.EnumLabel) bool { return !slices.Contains(n.Labels, label.Name) })
+	lacksLabel := func(label schema.EnumLabel) bool { return !slices.Contains(n.Labels, label.Name) }
+	hasOtherOrder := func(enum schema.Enum) bool {
+		return enum.Type == source.OID && !schema.HasSameLabelOrder(enum.Labels, n.Labels)
+	}
+	return len(n.Labels) > 0 && (slices.ContainsFunc(source.Labels, lacksLabel) || slices.ContainsFunc(enums, hasOtherOrder))
 }

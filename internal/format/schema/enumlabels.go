@@ -55,3 +55,18 @@ func shareLabels(enum Enum) []string {
 	latestLabels.Put(key, &enum.Labels[0])
 	return slices.Clip(enum.Labels)
 }
+
+// HasSameLabelOrder compares the labels that both lists have.
+func HasSameLabelOrder(a, b []string) bool {
+	indexByLabel := make(map[string]int, len(b))
+	for index, label := range b {
+		indexByLabel[label] = index
+	}
+	var indexes []int
+	for _, label := range a {
+		if index, exists := indexByLabel[label]; exists {
+			indexes = append(indexes, index)
+		}
+	}
+	return slices.IsSorted(indexes)
+}
