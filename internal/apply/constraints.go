@@ -72,11 +72,11 @@ func (s *schemaState) trackChange(change *schema.TableChange) *changedTable {
 }
 
 // renameMemberColumns gives the columns of members their names in root, the successor of change.After, and removes those that it lacks.
-// A partition has the column names of its root, but its own column numbers. One that is in targets has left the root.
+// A partition has the column names of its root, but its own column numbers. One that is editable in targets has left the root; see attachMember.
 func (c *changedTable) renameMemberColumns(root *schema.Table, targets map[pg.OID]*changedTable) {
 	previous := c.change.After.Table
 	for index, member := range c.members {
-		if targets[member.GetTableOID()] != nil {
+		if target := targets[member.GetTableOID()]; target != nil && target.isEditable {
 			continue
 		}
 		table := new(*member.After.Table)
@@ -93,6 +93,15 @@ func (c *changedTable) renameMemberColumns(root *schema.Table, targets map[pg.OI
 		c.members[index] = new(*member)
 		c.members[index].After = &schema.SliceTable{Table: table, Definition: member.After.Definition}
 	}
+}
+
+// addAttachedMembers replaces the entries of any earlier attachment, whose names may have changed since the detachment.
+func (c *changedTable) addAttachedMembers(members []*schema.TableChange) {
+	isAttached := map[pg.OID]bool{}
+	for _, member := range members {
+		isAttached[member.GetTableOID()] = true
+	}
+	c.members = append(slices.DeleteFunc(c.members, func(member *schema.TableChange) bool { return isAttached[member.GetTableOID()] }), members...)
 }
 
 // renameMemberTables gives members their names in partitions, which a later change of the root lists.

@@ -209,7 +209,7 @@ func (e schemaEditor) applyTableChange(change *schema.TableChange, allChanges []
 	if err == nil && len(change.Members) > 0 {
 		e.catalog = nil
 		err = e.runOptional(func(g *ddl.Generator) {
-			changed.members = append(changed.members, g.SuspendMemberIdentities(change, schema.RowsCreated)...)
+			changed.addAttachedMembers(g.SuspendMemberIdentities(change, schema.RowsCreated))
 		})
 	}
 	if err == nil && change.Rows == schema.RowsDetached {
