@@ -240,12 +240,15 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 		}
 	}
 	usage, err := e.readUsage(occupant.OID)
+	if err == nil {
+		err = e.readCatalog()
+	}
 	if err != nil {
 		return err
 	}
 	parent, _ := e.schema.findParent(oid)
 	canJoinParent := parent == nil || occupant.CanShareColumns(change.After.Table, true)
-	if (usage.IsCustomized || occupant.HasLocalStructure(change)) && occupant.CanSucceed(change) && canJoinParent {
+	if (usage.IsCustomized || occupant.HasLocalStructure(change)) && occupant.CanSucceed(change) && canJoinParent && !e.catalog.NeedsKeyConversion(change.After) {
 		if isReplaceable, err := e.canRenameOver(change, occupant, renamed); err != nil {
 			return err
 		} else if isReplaceable && usage.Dependent == "" {

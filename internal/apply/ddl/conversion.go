@@ -44,6 +44,15 @@ func (c *Catalog) ListConversions(change *schema.TableChange) (conversions []Con
 	return conversions
 }
 
+// NeedsKeyConversion reports whether the table that has the name of successor would need another type for a column of its partition key
+// in order to receive successor's rows. PostgreSQL cannot alter such a column.
+func (c *Catalog) NeedsKeyConversion(successor *schema.SliceTable) bool {
+	table := c.Tables[successor.Table.Name]
+	return table != nil && slices.ContainsFunc(c.ListConversions(&schema.TableChange{After: successor}), func(conversion Conversion) bool {
+		return slices.Contains(table.PartitionColumns, conversion.Column.Name)
+	})
+}
+
 // exactNumberTypes holds types of which each can represent all values of the preceding ones.
 var exactNumberTypes = []string{"int2", "int4", "int8", "numeric"}
 
