@@ -8,4 +8,7 @@
 
 **Open.** No proof is known that tells the two apart.
 
+**Failed attempt.** `NO INHERIT` updates the child's rows of `pg_attribute`, so an unchanged `xmin` would prove that it never ran. In the script, the only column already has
+another `xmin` (813) than the table's system columns (812), although no operator has touched it. A restore or `pg_upgrade` also rewrites those rows.
+
 **Test.** That script, as an expected failure.
