@@ -53,11 +53,16 @@ func (s *Subscription) checkApplied(expected waitPosition) error {
 	}
 }
 
+// followsFormerPrimary reports whether the slot's relay has an earlier timeline than maxTimeline that no operator has chosen.
+func (s relaySlot) followsFormerPrimary(maxTimeline pg.TimelineID) bool {
+	return s.relay.Incarnation.Timeline < maxTimeline && s.relay.Incarnation != s.relay.AcceptedIncarnation
+}
+
 // hasHistory reports whether the slot's LSNs are those of the expected primary, and that is not a former one.
 func (s relaySlot) hasHistory(expected waitPosition) bool {
 	relay := s.relay
 	switch {
-	case relay.Incarnation.Timeline < expected.maxTimeline && relay.Incarnation != relay.AcceptedIncarnation:
+	case s.followsFormerPrimary(expected.maxTimeline):
 		return false
 	case expected.primary.IsPrimary:
 		return relay.Incarnation == expected.primary.GetIncarnation() && relay.Database == expected.primary.Database
