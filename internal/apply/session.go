@@ -138,7 +138,16 @@ func (s *session) startReceiver(stream *protocol.Stream) {
 	messages := s.buffer.stream
 	messages.openQueue()
 	stream.SetAlternative(func() bool { return s.isNextRelayAhead(s.group.ctx) })
+	watcher := relayWatcher{config: s.config, subscriptionName: s.subscription.Name, client: s.relay.getClient(), progress: s.progress}
+	watchContext, stopWatcher := context.WithCancel(s.group.ctx)
 	s.group.tasks.Go(func() {
+		if name := watcher.waitForLeadingRelay(watchContext); name != "" {
+			s.logger.Warn("closing the stream of a relay that has fallen behind", "leading_relay", name)
+			stream.Close() // counts as a failure of the relay
+		}
+	})
+	s.group.tasks.Go(func() {
+		defer stopWatcher()
 		defer close(messages.buffers)
 		s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream, s.progress.observeBuffer))
 	})

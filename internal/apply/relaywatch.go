@@ -1,0 +1,93 @@
+package apply
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/config"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/protocol/credential"
+)
+
+const (
+	// relayCheckInterval is the interval at which an applier compares the relays, and the timeout of each request.
+	relayCheckInterval = 2 * time.Second
+	// minLeadCheckCount is the number of consecutive comparisons that must find a leading relay. A relay that
+	// reaches its peers has ended the stream by then.
+	minLeadCheckCount = 3
+)
+
+// relayWatcher detects a relay that reaches neither the publisher's primary nor a peer. Such a relay still sends
+// keepalives, and cannot know that it has fallen behind.
+type relayWatcher struct {
+	config           *config.Config
+	subscriptionName string
+	client           *protocol.Client // of the stream's relay
+	progress         *statusTracker
+}
+
+// waitForLeadingRelay returns the name of a relay that should replace that of the stream, or "" when ctx is done.
+func (w relayWatcher) waitForLeadingRelay(ctx context.Context) string {
+	for leadCount := 0; task.Sleep(ctx, relayCheckInterval) == nil; {
+		if name := w.findLeadingRelay(ctx); name == "" {
+			leadCount = 0
+		} else if leadCount++; leadCount >= minLeadCheckCount {
+			return name
+		}
+	}
+	return ""
+}
+
+// findLeadingRelay returns "" during a copy, whose interruption costs more than waiting.
+func (w relayWatcher) findLeadingRelay(ctx context.Context) string {
+	cfg := w.config
+	if current, err := config.Load(cfg.Path); err == nil { // relays come and go
+		cfg = current
+	}
+	if len(cfg.Relays) < 2 || w.progress.isCopying() {
+		return ""
+	}
+	current, err := readRelayStatus(ctx, w.client)
+	if err != nil {
+		return "" // the stream detects an unreachable relay
+	}
+	for index := range cfg.Relays {
+		relay := &cfg.Relays[index]
+		if relay.Name == current.Relay.Name {
+			continue
+		}
+		client, err := protocol.NewClient(cfg, relay, credential.Identity{Role: credential.RoleSubscription, Name: w.subscriptionName})
+		if err != nil {
+			continue
+		}
+		other, err := readRelayStatus(ctx, client)
+		client.Close()
+		if err == nil && isRelayLeading(other, current, w.subscriptionName) {
+			return relay.Name
+		}
+	}
+	return ""
+}
+
+func readRelayStatus(ctx context.Context, client *protocol.Client) (*protocol.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, relayCheckInterval)
+	defer cancel()
+	return client.GetStatus(ctx)
+}
+
+// isRelayLeading reports whether other can serve the slot, and has a later timeline than current or WAL that current does not receive.
+func isRelayLeading(other, current *protocol.Status, slotName string) bool {
+	if other.Relay.State != protocol.RelayStreaming || other.Relay.BootstrapID != current.Relay.BootstrapID {
+		return false
+	}
+	// The slots of current are outdated while it cannot reach the publisher.
+	canServeSlot := slices.ContainsFunc(other.Slots, func(slot protocol.SlotStatus) bool {
+		return slot.Name == slotName && (other.Relay.FloorLSN <= slot.RestartLSN || slot.RestartLSN == 0)
+	})
+	if other.Relay.Timeline != current.Relay.Timeline {
+		return canServeSlot && other.Relay.Timeline > current.Relay.Timeline
+	}
+	return canServeSlot && current.Relay.State == protocol.RelayStalled && other.Relay.EndLSN > current.Relay.EndLSN
+}
