@@ -12,14 +12,13 @@ func (t tableBuilder) chooseKey(indexes []indexRow) {
 			t.matchColumns = append(t.matchColumns, index)
 		}
 	}
+	isIncomparable := func(index int) bool { return t.Columns[index].columnType.hasIncomparablePart() }
 	isUnusable := func(index int) bool {
-		if t.Columns[index].columnType.hasIncomparablePart() {
-			return true
-		}
 		if t.Source.Identity == schema.IdentityKey {
-			return !t.Source.Columns[index].IsKey
+			// A lookup by Key also compares the match columns that the index lacks.
+			return !t.Source.Columns[index].IsKey || slices.ContainsFunc(t.matchColumns, isIncomparable)
 		}
-		return t.Columns[index].mayHaveNulls
+		return isIncomparable(index) || t.Columns[index].mayHaveNulls
 	}
 	for _, row := range indexes {
 		columns, areAllPublished := t.findColumns(row.KeyColumns)
