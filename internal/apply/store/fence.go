@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -24,6 +25,9 @@ var errSessionEnded = errors.New("the connection that read the subscriber's stat
 type Epoch int64
 
 const maxEpochIncrement = 1_000_000
+
+// terminationTimeout is how long an applier waits for a terminated backend before its session fails with that cause.
+const terminationTimeout = 5 * time.Second
 
 // StartSession joins the store's own connection, and lets others join for as long as that lasts.
 func (s *Store) StartSession(ctx context.Context, epoch Epoch) error {
@@ -73,6 +77,7 @@ func (s *Store) ClaimEpoch(ctx context.Context) (epoch Epoch, err error) {
 // restored from a backup has an older one. An operator's command passes 0.
 func (s *Store) Fence(ctx context.Context, epoch Epoch) error {
 	key := s.ID.getLockKey(lockFence, 0)
+	terminationTimes := map[int32]time.Time{}
 	for {
 		var isLocked bool
 		var current Epoch
@@ -88,12 +93,25 @@ func (s *Store) Fence(ctx context.Context, epoch Epoch) error {
 			return err
 		}
 		// A default role need not have the privileges of its login.
-		_, err = s.Conn.Exec(ctx, `SELECT (SELECT pg_catalog.set_config('role', 'none', true) FROM pg_catalog.pg_stat_get_activity(l.pid) WHERE NOT pg_catalog.pg_has_role(usesysid, 'USAGE')
-				AND pg_catalog.pg_has_role(session_user, usesysid, 'USAGE')), pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_locks l
+		rows, _ := s.Conn.Query(ctx, `SELECT (SELECT pg_catalog.set_config('role', 'none', true) FROM pg_catalog.pg_stat_get_activity(l.pid) WHERE NOT pg_catalog.pg_has_role(usesysid, 'USAGE')
+				AND pg_catalog.pg_has_role(session_user, usesysid, 'USAGE')), pg_catalog.pg_terminate_backend(pid), pid FROM pg_catalog.pg_locks l
 			WHERE `+advisoryLockCondition+` AND `+lockKeyExpression+` = $1 AND granted AND mode = 'ShareLock'
 			AND pid <> pg_catalog.pg_backend_pid()`, key)
+		pids, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (pid int32, err error) {
+			err = row.Scan(nil, nil, &pid)
+			return pid, err
+		})
 		if err != nil {
 			return fmt.Errorf("terminate the previous applier's connections: %w", err)
+		}
+		slices.Sort(pids)
+		for _, pid := range pids {
+			if terminatedAt, exists := terminationTimes[pid]; !exists {
+				terminationTimes[pid] = time.Now()
+			} else if epoch != 0 && time.Since(terminatedAt) > terminationTimeout {
+				return fmt.Errorf("process %d on the subscriber, a backend of an earlier session, has not exited %s after pg_terminate_backend; "+
+					"the applier continues once it has", pid, terminationTimeout)
+			}
 		}
 		time.Sleep(5 * time.Millisecond)
 	}
