@@ -49,8 +49,14 @@ func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn
 	expected := t.latest
 	// A host is no former primary of itself, but a restore can move it to an earlier timeline.
 	if !expected.Supersedes(actual) || expected.Address == actual.Address {
-		if expected, err = t.recordPrimary(ctx, actual); err != nil {
+		if expected, err = t.recordPrimary(ctx, actual, ""); err != nil {
 			return err
+		}
+		// The record outlasts its server if the DSN has had one host since, because no request has replaced it.
+		if expected.Timeline > actual.Timeline && t.isStandbyOf(ctx, conn, expected.Address) {
+			if expected, err = t.recordPrimary(ctx, actual, expected.Address); err != nil {
+				return err
+			}
 		}
 	}
 	if expected.Supersedes(actual) && expected.Timeline == actual.Timeline {
@@ -63,6 +69,42 @@ func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn
 	}
 	t.latest = actual
 	return nil
+}
+
+// standbyProofTimeout limits isStandbyOf.
+const standbyProofTimeout = 3 * time.Second
+
+// isStandbyOf reports whether the host with the given address is in recovery, has never had a later timeline than primary, and has
+// received its current WAL. A host that is only demoted, or that replays an archive, can still return to a later timeline.
+func (t *subscriberTimeline) isStandbyOf(ctx context.Context, primary *pgx.Conn, address string) bool {
+	hosts, _ := listHosts(t.subscription)
+	index := slices.IndexFunc(hosts, func(host *pgx.ConnConfig) bool { return sqlconn.FormatHostAddress(host) == address })
+	const positionSQL = "SELECT system_identifier::text, pg_catalog.pg_current_wal_flush_lsn()::text FROM pg_catalog.pg_control_system()"
+	var systemID, startLSN, receivedLSN string
+	if index < 0 || primary.QueryRow(ctx, positionSQL).Scan(&systemID, &startLSN) != nil {
+		return false
+	}
+	standbyContext, cancel := context.WithTimeout(ctx, standbyProofTimeout)
+	defer cancel()
+	standby, err := sqlconn.ConnectSubscriberHost(standbyContext, hosts[index])
+	if err != nil {
+		return false
+	}
+	defer sqlconn.Close(standby)
+	for {
+		err = standby.QueryRow(standbyContext, `SELECT pg_catalog.pg_last_wal_receive_lsn()::text
+			FROM pg_catalog.pg_control_system(), pg_catalog.pg_control_checkpoint(), pg_catalog.pg_control_recovery(), pg_catalog.pg_stat_wal_receiver
+			WHERE pg_catalog.pg_is_in_recovery() AND system_identifier::text = $1 AND greatest(timeline_id, min_recovery_end_timeline) = $2::int8`,
+			systemID, int64(sqlconn.GetTimeline(primary))).Scan(&receivedLSN)
+		var hasStart, hasOtherWAL bool
+		if err == nil {
+			err = primary.QueryRow(ctx, "SELECT $1::text::pg_lsn >= $2::text::pg_lsn, $1::text::pg_lsn > pg_catalog.pg_current_wal_flush_lsn()",
+				receivedLSN, startLSN).Scan(&hasStart, &hasOtherWAL)
+		}
+		if err != nil || hasStart || task.Sleep(standbyContext, minReconnectDelay) != nil {
+			return err == nil && hasStart && !hasOtherWAL
+		}
+	}
 }
 
 func readPrimary(ctx context.Context, conn *pgx.Conn) (protocol.SubscriberPrimary, error) {
@@ -126,14 +168,17 @@ func listHosts(subscription *config.Subscription) ([]*pgx.ConnConfig, error) {
 }
 
 // recordPrimary sends primary to all relays, and returns it unless an answer supersedes it. One relay must answer.
-func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol.SubscriberPrimary) (protocol.SubscriberPrimary, error) {
+// A record of standbyAddress does not count.
+func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol.SubscriberPrimary, standbyAddress string) (protocol.SubscriberPrimary, error) {
 	hosts, err := listHosts(t.subscription)
 	if err != nil {
 		return primary, err
 	}
 	request := protocol.PrimaryRequest{SlotRequest: protocol.SlotRequest{Subscription: t.subscription.Name}, Primary: primary}
 	for _, host := range hosts {
-		request.Addresses = append(request.Addresses, sqlconn.FormatHostAddress(host))
+		if address := sqlconn.FormatHostAddress(host); address != standbyAddress {
+			request.Addresses = append(request.Addresses, address)
+		}
 	}
 	identity := cmp.Or(t.identity, credential.Identity{Role: credential.RoleSubscription, Name: t.subscription.Name})
 	responses, err := sendPrimaryRequest(ctx, t.config, identity, request)
@@ -178,7 +223,7 @@ func (t *subscriberTimeline) watchPromotions(ctx context.Context, progress *stat
 	for t.latest.Timeline != 0 && task.Sleep(ctx, promotionCheckInterval) == nil {
 		progress.startHostCheck()
 		// The request also informs a relay that was down or has lost its disk.
-		stored, relayErr := t.recordPrimary(ctx, t.latest)
+		stored, relayErr := t.recordPrimary(ctx, t.latest, "")
 		if stored.Supersedes(t.latest) {
 			return errRestart
 		}

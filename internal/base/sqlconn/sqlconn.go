@@ -54,6 +54,13 @@ func ConnectSameSubscriber(ctx context.Context, conn *pgx.Conn) (*pgx.Conn, erro
 	return connectSubscriber(ctx, conn.Config())
 }
 
+// ConnectSubscriberHost connects to a result of SplitHosts, which can be a standby.
+func ConnectSubscriberHost(ctx context.Context, host *pgx.ConnConfig) (*pgx.Conn, error) {
+	Configure(&host.Config, nil)
+	host.DialFunc = netio.Dial
+	return connectHost(ctx, host)
+}
+
 func connectSubscriber(ctx context.Context, connConfig *pgx.ConnConfig) (conn *pgx.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, max(ConnectTimeout, connConfig.ConnectTimeout))
 	defer cancel()
