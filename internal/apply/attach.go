@@ -300,7 +300,9 @@ func (e partitionEditor) runAttachment(parent *ddl.Table, partition schema.Parti
 		return err
 	}
 	var unwrittenOIDs []pg.OID
+	var rewrittenOID pg.OID
 	if len(statements) > 0 { // they may rewrite child
+		rewrittenOID = child.OID
 		if unwrittenOIDs, err = tableClaimer(e).listUnwrittenPartitions(child.OID); err != nil {
 			return err
 		}
@@ -313,7 +315,12 @@ func (e partitionEditor) runAttachment(parent *ddl.Table, partition schema.Parti
 	if e.mode == config.SchemaChangesNone {
 		cause = `schema_changes is "none"`
 	} else if !isLossy {
-		rangeErr, overlapped, err := e.attachOverRetired(parent, partition.Name, confined)
+		var rangeErr error
+		var overlapped *ddl.Table
+		err := e.runRewrite(rewrittenOID, func() (err error) {
+			rangeErr, overlapped, err = e.attachOverRetired(parent, partition.Name, confined)
+			return err
+		})
 		if overlapped != nil {
 			explanation := "which the publisher does not have there"
 			if e.schema.isUnlistedPartition(parent, overlapped) {

@@ -8,6 +8,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
 )
 
@@ -110,6 +111,22 @@ func (e tableNamer) acceptReleasedNames() error {
 		}
 	}
 	return err
+}
+
+// runRewrite calls run, whose statements may give table and its descendants new files, and keeps the fileChecker from reporting those.
+// table is 0 if they rewrite none.
+func (e *ddlRunner) runRewrite(table pg.OID, run func() error) error {
+	if table == 0 {
+		return run()
+	}
+	files, err := e.store.ReadTableFiles(e.sessionContext, table)
+	if err == nil {
+		err = run()
+	}
+	if err != nil {
+		return err
+	}
+	return e.store.AcceptEmptyRewrites(e.sessionContext, files)
 }
 
 // setMissingRows records the result of a fileChecker, which is nil if all tables are complete.

@@ -71,6 +71,42 @@ func (id ID) AcceptTable(ctx context.Context, conn *pgx.Conn, table schema.Table
 	return err
 }
 
+// TableFiles is the state of a table and its descendants before a statement that may rewrite them.
+type TableFiles struct {
+	memberOIDs, fileNodes []pg.OID
+	// completeOIDs lists the replicated tables with such a member in which CheckTableFiles has no change left to examine.
+	completeOIDs []pg.OID
+}
+
+// ReadTableFiles returns the argument of AcceptEmptyRewrites.
+func (s *Store) ReadTableFiles(ctx context.Context, table pg.OID) (files TableFiles, err error) {
+	err = s.Conn.QueryRow(ctx, `
+		WITH RECURSIVE tree (member) AS (SELECT $2::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+		SELECT array_agg(oid), array_agg(relfilenode), ARRAY(SELECT table_oid::oid FROM pgfanout.replicated_tables r
+			WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(TABLE tree UNION SELECT relid::oid FROM pg_partition_ancestors($2::oid)))
+				AND (table_oid IN (TABLE pgfanout.accepted_tables) OR NOT EXISTS (
+					SELECT FROM pgfanout.table_files WHERE subscription_id = $1 AND recorded_oid = r.table_oid AND (is_truncated OR is_unlogged
+						OR file_node IS DISTINCT FROM (SELECT relfilenode FROM pg_class WHERE oid = leaf_oid)
+						OR NOT EXISTS (SELECT FROM pg_class WHERE oid = recorded_oid AND relname = table_name
+							AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = namespace_name))
+						OR leaf_oid <> recorded_oid AND recorded_oid NOT IN (SELECT relid::oid FROM pg_partition_ancestors(leaf_oid))))))
+		FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree))`, s.ID, table).Scan(&files.memberOIDs, &files.fileNodes, &files.completeOIDs)
+	return files, err
+}
+
+// AcceptEmptyRewrites is AcceptTable for the tables that have received a new, empty file since earlier. CheckTableFiles would take that
+// for a TRUNCATE if a lock has kept it from reading the former file. It still examines a table that it has last seen with rows.
+func (s *Store) AcceptEmptyRewrites(ctx context.Context, earlier TableFiles) error {
+	_, err := s.Conn.Exec(ctx, `
+		WITH emptied AS MATERIALIZED (SELECT root, leaf FROM unnest($2::oid[], $3::oid[]) earlier (leaf, file_node),
+			LATERAL (SELECT leaf UNION SELECT relid::oid FROM pg_partition_ancestors(leaf)) roots (root)
+			WHERE root = ANY ($4::oid[]) AND CASE WHEN pg_relation_filenode(leaf) <> file_node THEN pg_relation_size(leaf) = 0 END)
+		SELECT pgfanout.accept_table(root) FROM emptied GROUP BY root HAVING root IN (SELECT table_oid::oid FROM pgfanout.accepted_tables)
+			OR bool_or((SELECT has_rows FROM pgfanout.table_files WHERE (subscription_id, recorded_oid, leaf_oid) = ($1, root, leaf))) IS NOT TRUE`,
+		s.ID, earlier.memberOIDs, earlier.fileNodes, earlier.completeOIDs)
+	return err
+}
+
 // UnloggedTable is a replicated table that a crash would empty.
 type UnloggedTable struct {
 	Name     schema.TableName // in UTF-8

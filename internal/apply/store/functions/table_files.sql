@@ -163,7 +163,7 @@ BEGIN
     FOR pair IN WITH accepted AS (DELETE FROM pgfanout.accepted_tables
             WHERE table_oid IN (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = id) RETURNING table_oid),
         accepted_leaves AS (SELECT leaf_oid FROM pgfanout.table_files WHERE subscription_id = id AND table_oid IN (TABLE accepted))
-        SELECT s.file AS stored, a AS actual, leaf_oid IN (TABLE accepted_leaves) AS is_accepted
+        SELECT s.file AS stored, a AS actual, leaf_oid IN (TABLE accepted_leaves) AS is_accepted, pgfanout.describe_layout(a.leaf_oid) AS layout
         FROM (SELECT f AS file, recorded_oid, leaf_oid FROM pgfanout.table_files f WHERE subscription_id = id) s
             FULL JOIN pgfanout.list_table_files(id) a USING (recorded_oid, leaf_oid)
         WHERE ((s.file).table_oid, (s.file).namespace_name, (s.file).table_name, (s.file).file_node, (s.file).is_unlogged, (s.file).is_truncated)
@@ -207,7 +207,7 @@ BEGIN
         END IF;
         IF cause IS NULL THEN
             DELETE FROM pgfanout.table_files WHERE (subscription_id, recorded_oid, leaf_oid) = (id, stored.recorded_oid, stored.leaf_oid);
-            actual.layout := pgfanout.describe_layout(actual.leaf_oid);
+            actual.layout := pair.layout; -- a later snapshot could show the layout of a later file
             INSERT INTO pgfanout.table_files SELECT actual.* WHERE actual.leaf_oid IS NOT NULL;
             INSERT INTO pgfanout.unlogged_markers SELECT id, 'unlogged table' WHERE actual.is_unlogged ON CONFLICT DO NOTHING;
         ELSE
