@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +57,7 @@ or a prepared transaction is in doubt.`,
 		}),
 	}
 	command.Flags().BoolVar(&u.isDryRun, "dry-run", false, "only list what would be removed")
-	command.Flags().BoolVar(&u.isForced, "force", false, "roll back the transactions in doubt, and remove the slots of a stopped configuration of other names")
+	command.Flags().BoolVar(&u.isForced, "force", false, "roll back the transactions in doubt, and remove the slots that the configuration lacks")
 	return command
 }
 
@@ -214,7 +215,7 @@ func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host, cfg
 	hasTables, err := publisher.HasTables(ctx, conn)
 	if hasTables {
 		if !u.isForced {
-			err = requireOwnRelays(ctx, conn, cfg)
+			err = cmp.Or(requireOwnRelays(ctx, conn, cfg), requireListedSlots(ctx, conn, cfg))
 		}
 		if err == nil && !u.isDryRun {
 			err = sqlconn.RequireSynchronousStandby(ctx, conn, "publisher")
@@ -235,6 +236,17 @@ func requireOwnRelays(ctx context.Context, conn *pgx.Conn, cfg *config.Config) e
 		return nil
 	}
 	return fmt.Errorf("its slots belong to the relays %q, which this configuration lacks; run the command with their configuration, or pass --force", registered)
+}
+
+// requireListedSlots refuses a slot whose subscriber is unknown, and may have a prepared transaction that awaits its verdict.
+func requireListedSlots(ctx context.Context, conn *pgx.Conn, cfg *config.Config) error {
+	var unlisted []string
+	const query = "SELECT ARRAY(SELECT name FROM pgfanout.slots WHERE two_phase AND name <> ALL (coalesce($1::text[], '{}')) ORDER BY 1)"
+	if err := conn.QueryRow(ctx, query, listSubscriptionNames(cfg)).Scan(&unlisted); err != nil || len(unlisted) == 0 {
+		return err
+	}
+	return fmt.Errorf("this configuration lacks the subscriptions %q, whose subscribers may have transactions in doubt; "+
+		"restore their [[subscription]] tables, or pass --force", unlisted)
 }
 
 func (u *uninstallation) runRemovals(ctx context.Context) error {
