@@ -58,7 +58,7 @@ A field that was retired before the upgrade still stops a copy that has missed `
 If a `resync` precedes that session, or the table is outside the slice or awaits a copy, an enum with another order stops the copy. The message has both remedies:
 the rename, and a statement that confirms the subscriber's own order. The earlier attempt at that stop lacked the second.
 
-**Open.** In those cases a retired field still stops a copy that has missed `ADD ATTRIBUTE`, because a renamed field looks the same
+In those cases a retired field stopped a copy that had missed `ADD ATTRIBUTE`, because a renamed field looks the same. The script passes since b8dde681, which added repair SQL for missing fields
 (`copy_stops_at_attribute_after_retired_one`, variant `immediate`).
 
 **Test.** The variants `upgrade` of both scripts, `immediate` of `resync_keeps_position_of_reused_label`, and `upgrade/resync_confirms_own_label_order`.
