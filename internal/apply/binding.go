@@ -62,6 +62,9 @@ func (w *entryWriter) bindTables() error {
 		if err := b.requireNoUnappliedChange(); err != nil {
 			return err
 		}
+		if err := b.requireNoKeptRows(w.copy.staged); err != nil {
+			return err
+		}
 		if err := b.markLocalKeys(); err != nil {
 			return err
 		}

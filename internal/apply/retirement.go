@@ -2,6 +2,7 @@ package apply
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -168,7 +169,7 @@ func (e columnEditor) requireNoOverwrittenColumn(change *schema.TableChange, tab
 	columns := change.After.Table.Columns
 	keyIndex := max(0, slices.IndexFunc(columns, func(column schema.Column) bool { return column.IsKey }))
 	var restoredNumbers []int16
-	if len(columns) > 0 && table.Records[change.GetTableOID()][columns[keyIndex].Number] == 0 {
+	if len(columns) > 0 && table.Records[change.GetTableOID()][columns[keyIndex].Number] == 0 && !hasPredecessorRecords(change, table) {
 		var err error
 		if restoredNumbers, err = e.store.ListRestoredColumns(e.sessionContext, table.OID, change.GetTableOID()); !slices.Contains(restoredNumbers, columns[keyIndex].Number) {
 			return err
@@ -186,6 +187,20 @@ func (e columnEditor) requireNoOverwrittenColumn(change *schema.TableChange, tab
 		}
 	}
 	return nil
+}
+
+// hasPredecessorRecords reports whether table has received its rows, including the key or its first column, from another table of the publisher,
+// as before a swap that a resync has skipped. The rows of a retired table are saved instead.
+func hasPredecessorRecords(change *schema.TableChange, table *ddl.Table) bool {
+	predecessor := table.Ownership.PublisherOID
+	if !table.Ownership.IsOwned() || predecessor == change.GetTableOID() {
+		return false
+	}
+	numbers := slices.Collect(maps.Values(table.Records[predecessor]))
+	return len(table.Columns) > 0 && slices.Contains(numbers, table.Columns[0].Number) || slices.ContainsFunc(change.After.Table.Columns, func(published schema.Column) bool {
+		column := table.FindColumn(published.Name)
+		return published.IsKey && column != nil && slices.Contains(numbers, column.Number)
+	})
 }
 
 // listUnwrittenTables returns the retired tables that await a copy, and that the subscriber has not written.

@@ -70,6 +70,9 @@ func (c *campaign) isStopPermitted(index int, state, cause string) bool {
 	if state == "lost" {
 		return c.mayBeLost[index]
 	}
+	if c.needsKeptRowConsent(index, cause) {
+		return true
+	}
 	return c.hasErasedReceipt[index].Load() && needsPairingConsent(cause) || c.permittedStops[index] != nil && c.permittedStops[index].MatchString(cause)
 }
 

@@ -14,6 +14,11 @@ func needsPairingConsent(cause string) bool {
 	return strings.Contains(cause, "table history.receipt: its rows differ from those that have values in subscriber-only columns, and a resync")
 }
 
+// needsKeptRowConsent reports the stop of a resync at the rows of removed partitions, which the history ignores.
+func (c *campaign) needsKeptRowConsent(index int, cause string) bool {
+	return c.subscriptions[index].KeepsPartitions && c.mayBeLost[index] && strings.Contains(cause, "table history.event: the resync would delete the rows")
+}
+
 // confirmPairing runs the repair SQL of such a stop. No client updates or deletes a receipt, so its only valid cause is
 // a receipt that the publisher has erased.
 func (c *campaign) confirmPairing(ctx context.Context, index int, stop topology.SubscriptionStatus) error {

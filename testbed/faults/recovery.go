@@ -80,6 +80,8 @@ func (c *campaign) readStatus(ctx context.Context) (current topology.Status, err
 			c.recorder.RecordConfirmed(index, requestTime, subscription.ConfirmedLSN)
 		} else if c.mayBeLost[index] && needsPairingConsent(subscription.Error) {
 			err = errors.Join(err, c.confirmPairing(ctx, index, subscription))
+		} else if c.needsKeptRowConsent(index, subscription.Error) {
+			err = errors.Join(err, subscriber.Exec(ctx, "SET synchronous_commit = local; "+subscription.Failure.RepairSQL))
 		}
 	}
 	return current, err

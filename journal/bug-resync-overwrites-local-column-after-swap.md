@@ -1,0 +1,15 @@
+# A resync that skipped a swap overwrote a subscriber-only column
+
+**Found by** an independent test of the operator's commands, by a model (`procedures/resync_overwrites_local_column_after_swap`).
+
+**Symptom.** The publisher's new table had a column with the name of a subscriber-only one. The copy silently replaced its values.
+
+**Cause.** `requireNoOverwrittenColumn` needed records under the new table's OID to tell which columns are the subscriber's own.
+
+**Fix.** The records of the table that it has followed so far count too, so the resync stops as it does at `ADD COLUMN`.
+
+**Limit.** A resync from another cluster, or of a restored subscriber, has no such records.
+
+**Test.** That script, and `missed_drops.txt`.
+
+**Cost.** That stop.
