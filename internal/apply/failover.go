@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +23,7 @@ import (
 // promotionCheckInterval is the interval at which the hosts of a subscriber's DSN are compared. `pgfanout wait` needs one comparison.
 const promotionCheckInterval = time.Second
 
-// primaryRequestTimeout limits the wait for each relay's record of the subscriber's primary.
+// primaryRequestTimeout limits the connection to each relay, and then the wait for its record of the subscriber's primary.
 const primaryRequestTimeout = time.Second
 
 var errUnknownPrimary = errors.New("no relay has named the subscriber's primary")
@@ -196,8 +197,6 @@ func sendPrimaryRequest(ctx context.Context, cfg *config.Config, identity creden
 	if current, err := config.Load(cfg.Path); err == nil { // relays come and go
 		cfg = current
 	}
-	ctx, cancel := context.WithTimeout(ctx, primaryRequestTimeout)
-	defer cancel()
 	responses := make([]protocol.PrimaryResponse, len(cfg.Relays))
 	errs := make([]error, len(cfg.Relays))
 	var group sync.WaitGroup
@@ -206,7 +205,7 @@ func sendPrimaryRequest(ctx context.Context, cfg *config.Config, identity creden
 			client, err := protocol.NewClient(cfg, &cfg.Relays[index], identity)
 			if errs[index] = err; err == nil {
 				defer client.Close()
-				responses[index], errs[index] = client.RecordPrimary(ctx, request)
+				responses[index], errs[index] = requestPrimary(ctx, client, request)
 			}
 		})
 	}
@@ -215,6 +214,16 @@ func sendPrimaryRequest(ctx context.Context, cfg *config.Config, identity creden
 		return nil, fmt.Errorf("%w: %w", errUnknownPrimary, errors.Join(errs...))
 	}
 	return responses, nil
+}
+
+// requestPrimary restarts primaryRequestTimeout after the TLS handshake, which only a running relay completes.
+func requestPrimary(ctx context.Context, client *protocol.Client, request protocol.PrimaryRequest) (protocol.PrimaryResponse, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(primaryRequestTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(primaryRequestTimeout) }}
+	return client.RecordPrimary(httptrace.WithClientTrace(ctx, trace), request)
 }
 
 // watchPromotions returns errRestart once another host of the subscriber has been promoted, or nil when
