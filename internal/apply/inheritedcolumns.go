@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
@@ -40,12 +41,50 @@ func (e *ddlRunner) adaptToInheritance(statements []ddl.Statement) (adapted []dd
 		case statement.IsConversion:
 			replacements, err = e.adaptConversion(statement)
 		}
+		if err == nil && statement.RenamedColumn != nil && len(replacements) == 1 {
+			replacements, err = e.adaptRename(statement)
+		}
 		if err != nil {
 			return nil, err
 		}
 		adapted = append(adapted, replacements...)
 	}
 	return adapted, nil
+}
+
+// adaptRename repeats a rename in the other parents from which a descendant inherits the column. It does so only if the
+// publisher has dropped the column from each of them, for a retired one, or has renamed it there in the same message.
+func (e *ddlRunner) adaptRename(statement ddl.Statement) ([]ddl.Statement, error) {
+	rename, isRetired, unchanged := statement.RenamedColumn, statement.RemovedColumn != nil, []ddl.Statement{statement}
+	otherLinks, err := ddl.ReadOtherParentLinks(e.sessionContext, e.store.Conn, rename)
+	if err != nil {
+		return nil, err
+	}
+	statements := []ddl.Statement{statement}
+	var links []ddl.InheritanceLink
+	for _, link := range otherLinks {
+		isRepeated := slices.ContainsFunc(links, func(other ddl.InheritanceLink) bool { return other.ParentOID == link.ParentOID })
+		if links = append(links, link.InheritanceLink); isRepeated {
+			continue
+		}
+		histories, err := e.store.ReadColumnHistories(e.sessionContext, []pg.OID{link.ParentOID})
+		isDropped := histories[store.ColumnID{Table: link.ParentOID, Number: link.ColumnNumber}].IsDropped
+		isRenamed := slices.ContainsFunc(e.messageChanges, func(change *schema.TableChange) bool {
+			return rename.IsMadeBy(change) && change.After.Table.Name == link.ParentName
+		})
+		if err != nil || link.IsInherited || isDropped != isRetired || !isRetired && !isRenamed {
+			return unchanged, err
+		}
+		repetition := ddl.Statement{SQL: rename.FormatSQL(link.ParentSQL), HierarchyRoot: link.ParentSQL, RetiredColumn: statement.RetiredColumn}
+		if isRetired {
+			repetition.RemovedColumn = &ddl.ColumnRemoval{OwnerOID: link.ParentOID, OwnerNumber: link.ColumnNumber, OwnerSQL: link.ParentSQL, Name: rename.From, RetiredName: rename.To}
+			if adapted, err := e.adaptColumnRemoval(repetition); len(adapted) != 1 || err != nil { // a child of that parent keeps the column
+				return unchanged, err
+			}
+		}
+		statements = append(statements, ddl.Statement{SQL: store.GetFormerColumnSQL(link.ParentOID, link.ColumnNumber, rename.From, isRetired), IsInternal: true}, repetition)
+	}
+	return ddl.SuspendLinks(links, statements...), nil
 }
 
 func (e *ddlRunner) adaptConversion(statement ddl.Statement) (statements []ddl.Statement, err error) {

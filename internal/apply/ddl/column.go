@@ -192,8 +192,9 @@ func (g *Generator) RenameColumns(change *schema.TableChange) {
 }
 
 func (g *Generator) renameColumn(column *Column, from, to string) *Statement {
-	statement := g.addStatement("ALTER TABLE %s RENAME COLUMN %s TO %s", column.Owner, pg.QuoteIdentifier(from), pg.QuoteIdentifier(to))
-	statement.HierarchyRoot = column.Owner
+	rename := &ColumnRename{OwnerOID: column.OwnerOID, From: from, To: to}
+	statement := g.addStatement("%s", rename.FormatSQL(column.Owner))
+	statement.HierarchyRoot, statement.RenamedColumn = column.Owner, rename
 	return statement
 }
 

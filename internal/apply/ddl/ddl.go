@@ -36,6 +36,7 @@ type Statement struct {
 	// RetiredColumn names that column if it is retired, and so matters only to the tables that still receive it.
 	RetiredColumn string
 	RemovedColumn *ColumnRemoval // nil unless the statement drops a column or its expression, or renames a retired one
+	RenamedColumn *ColumnRename  // nil unless the statement renames a column
 	Subject       Subject
 	IsConversion  bool // it changes the types of the columns of Subject
 	// ScannedTable is a table whose expressions the statement evaluates, or 0.

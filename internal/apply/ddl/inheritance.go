@@ -73,6 +73,49 @@ func ExcludeChildren(ctx context.Context, conn *pgx.Conn, statement Statement, l
 	return SuspendLinks(links, statements...), err
 }
 
+// ColumnRename describes a RENAME COLUMN.
+type ColumnRename struct {
+	OwnerOID pg.OID
+	From, To string
+}
+
+// FormatSQL returns the statement for the table tableSQL.
+func (r *ColumnRename) FormatSQL(tableSQL string) string {
+	return "ALTER TABLE " + tableSQL + " RENAME COLUMN " + pg.QuoteIdentifier(r.From) + " TO " + pg.QuoteIdentifier(r.To)
+}
+
+// IsMadeBy reports whether the publisher has made the same rename in change.
+func (r *ColumnRename) IsMadeBy(change *schema.TableChange) bool {
+	if change.Before == nil || change.After == nil {
+		return false
+	}
+	return slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool {
+		before := findEarlierColumn(change, after)
+		return before != nil && before.Name == r.From && after.Name == r.To
+	})
+}
+
+// OtherParentLink leads from a descendant of a column's owner to a parent outside that tree, from which it also inherits the column.
+type OtherParentLink struct {
+	InheritanceLink
+	ParentName   schema.TableName
+	ColumnNumber int16 // in the parent
+	IsInherited  bool  // by the parent too
+}
+
+// ReadOtherParentLinks returns the links because of which PostgreSQL refuses rename.
+func ReadOtherParentLinks(ctx context.Context, conn *pgx.Conn, rename *ColumnRename) ([]OtherParentLink, error) {
+	rows, _ := conn.Query(ctx, descendantsSQL+`SELECT inhrelid, inhparent, (pg_identify_object('pg_class'::regclass, inhrelid, 0)).identity,
+		(pg_identify_object('pg_class'::regclass, inhparent, 0)).identity, (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text, attnum, attinhcount > 0
+		FROM pg_inherits JOIN pg_class ON oid = inhparent JOIN pg_attribute ON attrelid = inhparent AND attname = $2
+		WHERE inhrelid = ANY (ARRAY(SELECT oid FROM tree WHERE depth > 0)) AND inhparent NOT IN (SELECT oid FROM tree) ORDER BY inhrelid, inhseqno`,
+		rename.OwnerOID, rename.From) // CollectRows returns the error
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (link OtherParentLink, err error) {
+		err = row.Scan(&link.ChildOID, &link.ParentOID, &link.ChildSQL, &link.ParentSQL, &link.ParentName.Namespace, &link.ParentName.Name, &link.ColumnNumber, &link.IsInherited)
+		return link, err
+	})
+}
+
 // ColumnAddition is a new column of an inheritance parent.
 type ColumnAddition struct {
 	ParentOID pg.OID
