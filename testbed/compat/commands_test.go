@@ -86,7 +86,9 @@ func (s *scenario) runCommandStep(ctx context.Context, verb, argument string) er
 	case "failure":
 		ctx, cancel := context.WithTimeout(s.t.Context(), failureTimeout)
 		defer cancel()
-		return topology.WaitUntil(ctx, func(ctx context.Context) error { return s.readStop(ctx, failure.Code(argument)) })
+		err := topology.WaitUntil(ctx, func(ctx context.Context) error { return s.readStop(ctx, failure.Code(argument)) })
+		s.repairSQL = s.stop.Failure.RepairSQL
+		return err
 	case "remedy_sql":
 		if sql := s.stop.Failure.RepairSQL; sql != "" && strings.Contains(s.stop.Error, sql) {
 			return s.runStep(ctx, argument+" "+sql)

@@ -2,7 +2,7 @@ package compat_test
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -29,8 +29,7 @@ const stepTimeout = time.Minute
 //	publications NAME...                             changes the subscription in the configuration file
 //	key NAME VALUE                                   sets a key of the subscription
 //	subscriber_role NAME                             selects the applier's role
-//	repair                                           runs on the subscriber the SQL that the status of a stop has
-//	read_repair                                      saves that SQL for the next repair step
+//	repair                                           runs on the subscriber the SQL that the last stop or failure step has read
 //	role NAME                                        selects the relay's role on the publisher
 //	start                                            starts the daemons that are not running
 //	start_relay                                      starts the relay, and waits until it decodes
@@ -70,7 +69,7 @@ type scenario struct {
 	conns map[string]*pgx.Conn
 	stop  reportedStop
 
-	savedRepairSQL string
+	repairSQL string // of the last stop or failure step
 }
 
 // createScenario consumes the server steps, and returns the others.
@@ -131,8 +130,6 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 		return s.runStep(ctx, "key dsn "+subscriber.GetDSN()+" user="+argument)
 	case "repair":
 		return s.runRepair(ctx)
-	case "read_repair":
-		return s.readRepair(ctx)
 	case "role":
 		s.top.Keys["publisher"] = topology.Keys{"dsn": s.top.Publisher.GetDSN() + " user=" + argument}
 		return s.top.WriteConfig()
@@ -187,30 +184,15 @@ func (s *scenario) checkStop(ctx context.Context, fragment string) error {
 	if isStopped := actual.State == "blocked" || actual.State == "conflict" || actual.State == "lost"; !isStopped || !strings.Contains(actual.Error, fragment) {
 		return fmt.Errorf("expected a stop with %q, actual %+v", fragment, actual)
 	}
+	s.repairSQL = actual.Failure.RepairSQL
 	return nil
 }
 
-var repairPattern = regexp.MustCompile(`"repair_sql": ?("(?:[^"\\]|\\.)*")`)
-
+// runRepair does not read the status again, because the steps since the stop can have led the next attempt to another.
 func (s *scenario) runRepair(ctx context.Context) error {
-	if s.savedRepairSQL == "" {
-		if err := s.readRepair(ctx); err != nil {
-			return err
-		}
+	sql := s.repairSQL
+	if s.repairSQL = ""; sql == "" {
+		return errors.New("expected repair_sql in the status of the last stop or failure step")
 	}
-	sql := s.savedRepairSQL
-	s.savedRepairSQL = ""
 	return s.runStep(ctx, "s> "+sql)
-}
-
-func (s *scenario) readRepair(ctx context.Context) error {
-	result, err := s.top.RunCommand(ctx, "status", "--json")
-	if err != nil {
-		return err
-	}
-	match := repairPattern.FindStringSubmatch(result.Stdout)
-	if match == nil {
-		return fmt.Errorf("expected repair_sql, actual %s", result.Stdout)
-	}
-	return json.Unmarshal([]byte(match[1]), &s.savedRepairSQL)
 }
