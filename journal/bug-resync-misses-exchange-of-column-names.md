@@ -10,7 +10,7 @@
 That includes a column which has taken the name of a dropped one. A restore invalidates the recorded numbers but keeps their order.
 If the names contradict that order and an object reads such a column, the resync stops with the renames as repair SQL. The applier does not run them, because an operator may have reordered the columns.
 
-**Limit.** Under `schema_changes = "none"` only a restored table is checked. After a restore, an inheritance child is checked only through its parent. A publisher with other OIDs is matched by name.
+**Limit.** Under `schema_changes = "none"` only a restored table is checked. After a restore, an inheritance child is checked only through its parent, and a table only if its replicated columns were its first ones. A publisher with other OIDs is matched by name.
 
 **Test.** That script, and `missed_renames.txt`.
 

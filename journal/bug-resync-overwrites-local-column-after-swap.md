@@ -8,7 +8,8 @@
 
 **Fix.** The records of the table that it has followed so far count too, so the resync stops as it does at `ADD COLUMN`.
 
-**Limit.** A resync from another cluster, or of a restored subscriber, has no such records.
+**Open.** The variants `restore`, `leaves` and `key` still lose the values, as does a swap for a restored subscriber. They have no records of the key under the former or the present OID,
+and were found too late for an attempt.
 
 **Test.** That script, and `missed_drops.txt`.
 

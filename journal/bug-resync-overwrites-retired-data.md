@@ -16,4 +16,4 @@ A column that was both dropped and added in the skipped range is replaced. Retir
 
 **Test.** That script, `reused_names.txt` and `missed_drops.txt`.
 
-**Cost.** A copy of the retired rows, also for a table that was only rebuilt under its name in the skipped range. Without the privilege for that DDL, or under `schema_changes = "none"`, the `resync` stops with repair SQL.
+**Cost.** A copy of the retired rows, also for a table that was only rebuilt under its name in the skipped range. Without the privilege for that DDL, or under `schema_changes = "none"`, the `resync` stops with repair SQL at a table that was retired earlier, and [replaces](bug-resync-repair-deletes-local-values-of-rebuilt-table.md) one that it would retire itself.

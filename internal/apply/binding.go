@@ -7,6 +7,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -140,17 +141,38 @@ func (b *tableBinder) retireReplacedTables(bound []*store.BoundTable) error {
 	replaced := slices.DeleteFunc(slices.Clone(bound), func(table *store.BoundTable) bool {
 		return b.copied[table.TableName] == nil || !table.IsOwned() || table.PublisherOID == 0 || isPublished[table.PublisherOID]
 	})
-	hasKeptOID := slices.ContainsFunc(bound, func(table *store.BoundTable) bool { return table.PublisherOID != 0 && isPublished[table.PublisherOID] })
-	if b.mode == config.SchemaChangesAll || len(replaced) > 1 && !hasKeptOID {
+	// The entry has already recorded the new OIDs of its parents.
+	hasKeptOID := slices.ContainsFunc(bound, func(table *store.BoundTable) bool { return b.copied[b.expectedNames[table.PublisherOID]] != nil })
+	if b.mode == config.SchemaChangesAll || b.mode == config.SchemaChangesNone || len(replaced) > 1 && !hasKeptOID {
 		return nil
 	}
 	for _, table := range replaced {
-		table.State = store.ObjectRetired
-		if err := (tableClaimer{b.ddlRunner}).retireTable(&ddl.Table{OID: table.OID}, table.PublisherOID); err != nil {
+		if err := b.trySavingTable(table); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// trySavingTable retires a table and saves its rows, or does neither if the subscriber refuses that. The publisher may only have
+// rebuilt the table, and the repair SQL of saveRetiredRows would delete its subscriber-only values.
+func (b *tableBinder) trySavingTable(table *store.BoundTable) error {
+	err := b.executeSQL("SAVEPOINT replaced_table")
+	if err == nil {
+		err = tableClaimer{b.ddlRunner}.retireTable(&ddl.Table{OID: table.OID}, table.PublisherOID)
+	}
+	if err == nil {
+		retired := *table
+		retired.State = store.ObjectRetired
+		err = b.saveReusedTables([]*store.BoundTable{&retired})
+	}
+	if findSchemaFailure(err) != nil || sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
+		err = b.executeSQL("ROLLBACK TO replaced_table")
+	}
+	if err != nil {
+		return err
+	}
+	return b.executeSQL("RELEASE replaced_table")
 }
 
 // saveReusedTables saves the rows of the retired tables whose names now belong to other tables of the publisher.

@@ -26,14 +26,13 @@ func (b *tableBinder) requireNoRestoredExchange() error {
 }
 
 func (b *tableBinder) checkRestoredOrder(order store.RestoredColumnOrder, source *schema.Table) error {
-	var expectedNames []string
-	for _, number := range order.PublisherNumbers {
-		if index := source.FindColumnByNumber(number); index >= 0 {
-			expectedNames = append(expectedNames, source.Columns[index].Name)
+	var expectedNames, actualNames []string
+	for position, number := range order.PublisherNumbers {
+		if index := source.FindColumnByNumber(number); index >= 0 && position < len(order.ColumnNames) {
+			expectedNames, actualNames = append(expectedNames, source.Columns[index].Name), append(actualNames, order.ColumnNames[position])
 		}
 	}
-	actualNames := slices.DeleteFunc(order.ColumnNames, func(name string) bool { return !slices.Contains(expectedNames, name) })
-	if len(actualNames) != len(expectedNames) || slices.Equal(actualNames, expectedNames) {
+	if slices.Equal(actualNames, expectedNames) || !slices.Equal(slices.Sorted(slices.Values(actualNames)), slices.Sorted(slices.Values(expectedNames))) {
 		return nil
 	}
 	tables, err := b.readTables(order.TableName)

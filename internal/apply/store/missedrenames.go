@@ -34,12 +34,14 @@ type RestoredColumnOrder struct {
 	ColumnNames      []string // all present ones, in the order of their numbers
 }
 
-// ListRestoredColumnOrders omits inheritance children. A restore renumbers columns, but reorders only theirs.
+// ListRestoredColumnOrders returns the tables whose recorded columns were their first ones, and so have kept their positions.
+// It omits inheritance children, whose columns a restore reorders.
 func (s *Store) ListRestoredColumnOrders(ctx context.Context) ([]RestoredColumnOrder, error) {
 	rows, _ := s.Conn.Query(ctx, `SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text, publisher_oid, numbers,
 			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
 		FROM (SELECT table_oid::oid, publisher_oid, array_agg(publisher_attnum ORDER BY attnum) AS numbers FROM pgfanout.replicated_columns
-				WHERE subscription_id = $1 AND recorded_oid <> table_oid AND publisher_attnum > 0 GROUP BY 1, 2) restored,
+				WHERE subscription_id = $1 AND recorded_oid <> table_oid AND publisher_attnum > 0 GROUP BY 1, 2
+				HAVING max(attnum) = count(*) AND count(DISTINCT attnum) = count(*)) restored,
 			LATERAL (SELECT * FROM pg_class WHERE oid = table_oid OFFSET 0) c
 		WHERE relispartition OR NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid) ORDER BY c.oid`, s.ID) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[RestoredColumnOrder])
