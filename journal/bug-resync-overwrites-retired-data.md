@@ -9,9 +9,10 @@
 **Fix.** The rows of a retired table with another OID first move to `NAME_retired_N`, as when the stream reuses a table. A table with a retired column of a published name is staged unmapped,
 and so reconciled, which renames that column. Neither a renamed retired column nor a newly published one counts as subscriber-only in the checks of a copy; for a partition, that caused a false stop.
 
-A table that was also dropped in the skipped range is retired first, and so saved too. A parent is reconciled even if an inheritance child keeps the column.
+A table that was also dropped in the skipped range is retired first, and so saved too, if another table has kept its OID. A parent is reconciled even if an inheritance child keeps the column.
 
-**Limit.** If several tables all have other OIDs, the publisher counts as restored, because saving them would double the database; their rows are replaced, as are those from another cluster.
+**Open.** If no table has kept its OID, as in the variant `skipped`, the rows are replaced, because the publisher may have been restored and saving them would double the database.
+An attempt also saved the only table of a slice. It was undone, because nothing tells that case from a restore.
 A column that was both dropped and added in the skipped range is replaced. Retiring it would stop the resync at every view that reads it.
 
 **Test.** That script, `reused_names.txt` and `missed_drops.txt`.

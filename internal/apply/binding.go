@@ -127,7 +127,7 @@ func (b *tableBinder) prepareResync() error {
 }
 
 // retireReplacedTables retires the tables that have left the slice in the skipped range, and whose names other tables have taken.
-// If several tables all have other OIDs, the publisher counts as restored from a dump, and saving their rows would double the database.
+// Only a table that has kept its OID proves that the publisher was not restored from a dump, after which saving the rows would double the database.
 func (b *tableBinder) retireReplacedTables(bound []*store.BoundTable) error {
 	isPublished := map[pg.OID]bool{}
 	for oid, name := range b.expectedNames {
@@ -143,7 +143,7 @@ func (b *tableBinder) retireReplacedTables(bound []*store.BoundTable) error {
 	})
 	// The entry has already recorded the new OIDs of its parents.
 	hasKeptOID := slices.ContainsFunc(bound, func(table *store.BoundTable) bool { return b.copied[b.expectedNames[table.PublisherOID]] != nil })
-	if b.mode == config.SchemaChangesAll || b.mode == config.SchemaChangesNone || len(replaced) > 1 && !hasKeptOID {
+	if b.mode == config.SchemaChangesAll || b.mode == config.SchemaChangesNone || !hasKeptOID {
 		return nil
 	}
 	for _, table := range replaced {
