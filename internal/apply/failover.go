@@ -53,11 +53,11 @@ func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn
 		if expected, err = t.recordPrimary(ctx, actual, ""); err != nil {
 			return err
 		}
-		// The record outlasts its server if the DSN has had one host since, because no request has replaced it.
-		if expected.Timeline > actual.Timeline && t.isStandbyOf(ctx, conn, expected.Address) {
-			if expected, err = t.recordPrimary(ctx, actual, expected.Address); err != nil {
-				return err
-			}
+	}
+	// The record outlasts its server if that has been built again as a standby.
+	if expected.Timeline > actual.Timeline && t.isStandbyOf(ctx, conn, expected.Address) {
+		if expected, err = t.recordPrimary(ctx, actual, expected.Address); err != nil {
+			return err
 		}
 	}
 	if expected.Supersedes(actual) && expected.Timeline == actual.Timeline {

@@ -28,10 +28,17 @@ type relayWatcher struct {
 	progress         *statusTracker
 }
 
+func (a *applier) newRelayWatcher() relayWatcher {
+	return relayWatcher{config: a.config, subscriptionName: a.subscription.Name, client: a.relay.getClient(), progress: a.progress}
+}
+
 // waitForLeadingRelay returns the name of a relay that should replace that of the stream, or "" when ctx is done.
+// It compares none during a copy, whose interruption costs more than waiting.
 func (w relayWatcher) waitForLeadingRelay(ctx context.Context) string {
 	for leadCount := 0; task.Sleep(ctx, relayCheckInterval) == nil; {
-		if name := w.findLeadingRelay(ctx); name == "" {
+		if w.progress.isCopying() {
+			leadCount = 0
+		} else if name := w.findLeadingRelay(ctx); name == "" {
 			leadCount = 0
 		} else if leadCount++; leadCount >= minLeadCheckCount {
 			return name
@@ -40,13 +47,12 @@ func (w relayWatcher) waitForLeadingRelay(ctx context.Context) string {
 	return ""
 }
 
-// findLeadingRelay returns "" during a copy, whose interruption costs more than waiting.
 func (w relayWatcher) findLeadingRelay(ctx context.Context) string {
 	cfg := w.config
 	if current, err := config.Load(cfg.Path); err == nil { // relays come and go
 		cfg = current
 	}
-	if len(cfg.Relays) < 2 || w.progress.isCopying() {
+	if len(cfg.Relays) < 2 {
 		return ""
 	}
 	current, err := readRelayStatus(ctx, w.client)

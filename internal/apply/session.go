@@ -67,6 +67,10 @@ func (a *applier) runSession(ctx context.Context) error {
 		}
 	}
 	a.needsNextRelay = a.needsNextRelay || s.hasRelayFailed.Load()
+	// A stalled relay still opens streams, but refuses each attempt at a copy.
+	if !a.needsNextRelay && protocol.HasCode(context.Cause(group.ctx), protocol.CodeUnavailable) {
+		a.needsNextRelay = a.newRelayWatcher().findLeadingRelay(ctx) != ""
+	}
 	err = s.recordStop(context.Cause(group.ctx))
 	// resync ends the session's connections before it replaces the slot, so the refused state may no longer exist.
 	if classifyError(err) == protocol.StateLost && control.runWithTimeout(conn.Ping) != nil {
@@ -138,7 +142,7 @@ func (s *session) startReceiver(stream *protocol.Stream) {
 	messages := s.buffer.stream
 	messages.openQueue()
 	stream.SetAlternative(func() bool { return s.isNextRelayAhead(s.group.ctx) })
-	watcher := relayWatcher{config: s.config, subscriptionName: s.subscription.Name, client: s.relay.getClient(), progress: s.progress}
+	watcher := s.newRelayWatcher()
 	watchContext, stopWatcher := context.WithCancel(s.group.ctx)
 	s.group.tasks.Go(func() {
 		if name := watcher.waitForLeadingRelay(watchContext); name != "" {

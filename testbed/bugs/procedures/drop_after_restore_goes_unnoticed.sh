@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Promise: D10 (a table that is dropped or replaced on the subscriber makes it `blocked` and fails `wait`), I1.
 # Trigger: between a subscriber's dump and restore and its first applier, a partition with rows is dropped. VARIANT=table drops the whole table and
-#   creates it again, and VARIANT=empty_sibling adds an empty partition. CONTROL=1 omits the restore. Only that variant needs the markers of a clean stop.
+#   creates it again, and VARIANT=empty_sibling adds an empty partition. CONTROL=1 omits the restore. Only that variant needs the markers of a clean stop,
+#   which VARIANT=killed_empty_sibling lacks.
 # Effect: the subscription is `streaming` and `wait` succeeds without the rows: permanently for the partition, and until the next row change for the table.
 # Cause: check_table_files (internal/apply/store/functions/table_files.sql) discards the restored records, and looks only for a TRUNCATE of an existing leaf.
 . "$(dirname "$0")/../lib.sh"
@@ -21,7 +22,7 @@ stop_applier_with_markers() {
 }
 start_servers
 schema_sql="CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2)"
-[ "${VARIANT:-}" != empty_sibling ] || schema_sql+="; CREATE TABLE t3 PARTITION OF t FOR VALUES IN (3)"
+[[ ${VARIANT:-} != *empty_sibling ]] || schema_sql+="; CREATE TABLE t3 PARTITION OF t FOR VALUES IN (3)"
 query_both "$schema_sql"
 query_publisher "INSERT INTO t VALUES (1), (2)" "CREATE PUBLICATION p FOR TABLE t WITH (publish_via_partition_root)"
 start_replication
