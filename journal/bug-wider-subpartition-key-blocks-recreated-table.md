@@ -1,12 +1,12 @@
-# A table that is created again with a wider key of its subpartitions blocks the subscription
+# A wider key of a subpartition or expression blocks a re-created root
 
-**Found by** an independent test of the fix for a wider partition key, by a model.
+**Found by** an independent test of regressions, by a model. A test of copies and DDL, by a model, had found it too.
 
-**Symptom.** A published root has two levels of partitions on both servers. The publisher creates it again with a `bigint` key of the second level instead of an `integer` one.
-The subscription is `blocked` with `cannot alter column "id" because it is part of the partition key of relation "north"`, without repair SQL. Release 0.3.0 has it too.
+**Symptom.** The publisher created a published root again with a wider column. On the subscriber, that column is the key of a lower level, or a part of a key expression.
+The subscription is blocked with SQLSTATE 42P16 and no repair SQL. Renaming the subscriber's root resumes it. Release 0.3.0 has this too.
 
-**Cause.** `acquireName` reuses the retired table, because `NeedsKeyConversion` reads only the root's partition key.
+**Cause.** `NeedsKeyConversion` examines only the plain key columns of the root, so `acquireName` reuses the table.
 
-**State.** Open. Renaming the subscriber's root resumes the subscription.
+**Status.** Open.
 
 **Test.** `testbed/bugs/regressions/wider_subpartition_key_blocks_recreated_table.sh`.
