@@ -63,7 +63,7 @@ func (w *entryWriter) bindTables() error {
 		if err := b.requireNoUnappliedChange(); err != nil {
 			return err
 		}
-		if err := b.requireNoKeptRows(w.copy.staged); err != nil {
+		if err := b.requireNoKeptRows(); err != nil {
 			return err
 		}
 		if err := b.markLocalKeys(); err != nil {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/failure"
@@ -13,7 +12,7 @@ import (
 
 // requireNoKeptRows refuses a resync that would delete the rows of removed partitions under removed_partitions = "keep".
 // Unlike a request for one table, it implies no decision about them. It follows reconcileTables, which renames the columns of the bounds.
-func (b *tableBinder) requireNoKeptRows(staged *copier.Result) error {
+func (b *tableBinder) requireNoKeptRows() error {
 	if !b.isResync || !b.keepsPartitions() {
 		return nil
 	}
@@ -24,7 +23,7 @@ func (b *tableBinder) requireNoKeptRows(staged *copier.Result) error {
 		}
 		tables, err := b.readTables(change.After.Table.Name)
 		if table := tables[change.After.Table.Name]; table.Follows(oid) && table.IsReplicated {
-			err = b.checkKeptRows(table, staged.FormatOutsideCondition(change))
+			err = b.checkKeptRows(table)
 		}
 		if err != nil {
 			return err
@@ -33,31 +32,20 @@ func (b *tableBinder) requireNoKeptRows(staged *copier.Result) error {
 	return nil
 }
 
-// checkKeptRows takes the result of FormatOutsideCondition, which also selects the partitions that were removed in the skipped range.
-func (b *tableBinder) checkKeptRows(table *ddl.Table, outsideCondition string) error {
-	// The subscriber's types or columns can make a condition invalid.
-	findRows := func(condition string) (hasRows bool, err error) {
-		err = sqlconn.RunInTransaction(b.sessionContext, b.store.Conn, "", func() (err error) {
-			hasRows, err = b.hasMatchingRows(table, condition)
-			return err
-		})
-		return hasRows, err
-	}
-	isInvalid := func(err error) bool {
-		code := sqlconn.GetErrorCode(err)
-		return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "42")
-	}
-	if hasRows, err := findRows(outsideCondition); hasRows {
-		return failure.New(failure.CodeRetainedRows, `the resync would delete the rows outside the publisher's partitions, and removed_partitions is "keep"; `+
-			"it continues once they are detached or deleted").WithTable(table.Name).WithRepairSQL("DELETE FROM " + table.GetSQLName() + " WHERE " + outsideCondition)
-	} else if err != nil && !isInvalid(err) {
-		return err
-	}
+// checkKeptRows tests the conditions that the removals have recorded. One in the skipped range has none.
+func (b *tableBinder) checkKeptRows(table *ddl.Table) error {
 	conditions, err := b.store.ListRetainedConditions(b.sessionContext, table.OID)
 	if len(conditions) == 0 {
 		return err
 	}
-	if hasRows, err := findRows("(" + strings.Join(conditions, " OR ") + ")"); !hasRows && !isInvalid(err) {
+	var hasRows bool
+	err = sqlconn.RunInTransaction(b.sessionContext, b.store.Conn, "", func() (err error) {
+		hasRows, err = b.hasMatchingRows(table, "("+strings.Join(conditions, " OR ")+")")
+		return err
+	})
+	// The subscriber's types or columns can make a condition invalid.
+	code := sqlconn.GetErrorCode(err)
+	if isInvalid := strings.HasPrefix(code, "22") || strings.HasPrefix(code, "42"); !hasRows && !isInvalid {
 		return err
 	}
 	return failure.New(failure.CodeRetainedRows, "the resync would delete the rows that it has kept of removed partitions, or that may have been the subscriber's own when it was adopted").

@@ -46,17 +46,6 @@ func (p publishedPartitions) containsAny(leaves []store.Leaf) bool {
 	return slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return p.hasName[leaf.TableName] })
 }
 
-// FormatOutsideCondition returns a condition for the rows that no partition of a copied root can have on the publisher.
-// It is "false" beside a default partition, and under a row filter, for which the definition omits bounds.
-func (r *Result) FormatOutsideCondition(definition *schema.TableChange) string {
-	name := definition.After.Table.Name
-	published := newPublishedPartitions(name, []schema.TableChange{*definition}, "")
-	if index, _ := r.FindSource(name); published.hasDefault || r.tables[index].plan.HasRowFilter {
-		return "false"
-	}
-	return published.outsideCondition
-}
-
 // ExcludeLocalPartitions calls store.ID.ExcludeUnrecordedPartition for each leaf of root that the publisher's definition lacks.
 func ExcludeLocalPartitions(ctx context.Context, conn *pgx.Conn, id store.ID, root pg.OID, definition schema.TableChange) error {
 	published := newPublishedPartitions(definition.After.Table.Name, []schema.TableChange{definition}, "")
