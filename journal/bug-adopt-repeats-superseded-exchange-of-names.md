@@ -19,3 +19,5 @@ objects were created or altered after the built-in subscription's copy.
 A subscriber that has an exchange and the `DROP TABLE` of the same transaction is adopted, and its applier then stops and asks for `resync`.
 
 **Test.** `cutover/adopt_repeats_superseded_exchange_of_names.sh`, with the variants `rename`, `revert`, `partition`, `parent` and `drop`. It runs the remedy.
+
+`VARIANT=credential` of `adopt_repeats_superseded_exchange_of_names` shows a case that remains open.

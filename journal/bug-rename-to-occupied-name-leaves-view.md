@@ -25,3 +25,5 @@ The open bug also affects functions and generated columns (`clients/rename_to_ex
 A restored subscriber that already had two such renames stopped (`clients/column_repair_after_restore_misdirects_view`, `VARIANT=no_stop`), which 0.3.0 did not. Dropping the view only led to a second stop.
 At the first rename the copy added the missing former column and recorded it, so at the second the real one seemed to be the subscriber's own.
 Such a substitute now gets no record before the end of the copy, and its rename to a name that was published at the copy's start is skipped. As in 0.3.0, it remains as an empty column.
+
+`VARIANT=added` of `column_repair_after_restore_misdirects_view` shows a case that remains open.

@@ -15,3 +15,5 @@ If the names contradict that order and an object reads such a column, the resync
 **Test.** That script, and `missed_renames.txt`.
 
 **Cost.** One more query for each table of a resync. Such a table is merged instead of swapped. A view on the dropped column whose name was taken stops the resync, as it stops the stream.
+
+`VARIANT=none` of `resync_misses_exchange_of_column_names` shows a case that remains open.

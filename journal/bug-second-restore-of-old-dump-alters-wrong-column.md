@@ -16,3 +16,5 @@
 **Test.** That script with both variants, which failed before the fix, and the scenario "reindexed store" of `unrecorded_columns.txt`.
 
 **Cost.** One scan of the column records in the first session of this release.
+
+`VARIANT=data_only` of `second_restore_of_old_dump_alters_wrong_column` shows a case that remains open.

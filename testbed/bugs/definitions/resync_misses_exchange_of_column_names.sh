@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Promise: D1 (renames follow), I1.
 # Trigger: `resync` skips an exchange of two column names. VARIANT=restore first dumps and restores the subscriber.
-#   CONTROL=1 applies the exchange before the resync.
+#   VARIANT=none uses schema_changes = "none" for the resync. CONTROL=1 applies the exchange before the resync.
 # Effect: the table's rows are correct, but the subscriber's view silently reads the other column. `wait` succeeds.
 # Cause: reconcileTables (internal/apply/reconcile.go) looks for missed renames only in tables that the copy could not map by name,
 #   and all published names exist after an exchange. A restore also invalidates the rows of pgfanout.replicated_columns.
@@ -25,6 +25,7 @@ stop_applier
 query_publisher "ALTER TABLE location RENAME latitude TO former; ALTER TABLE location RENAME longitude TO latitude;
   ALTER TABLE location RENAME former TO longitude" || fail_setup "exchange of names"
 ! is_control || { start_applier; wait_for_subscriber 20 || fail_setup "stream of the exchange"; stop_applier; }
+[ "${VARIANT:-}" != none ] || echo 'schema_changes = "none"' >>pgfanout.toml
 "$PGFANOUT" resync s || fail_setup resync
 start_applier
 accept_explicit_stop

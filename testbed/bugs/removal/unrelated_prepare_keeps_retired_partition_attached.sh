@@ -2,6 +2,7 @@
 # Promise: D7, P1: a partition that leaves the publication is detached if the default partition is published.
 # Trigger: a publication lists the default partition instead of its root while a transaction on ANOTHER table is prepared. After that has
 #   committed, the publisher drops the other partition and inserts a row in its range. CONTROL=1 commits the transaction first.
+#   With VARIANT=related the transaction writes the root.
 # Expected: the row arrives.
 # Actual: a conflict, "violates partition constraint"; its repair SQL works.
 # Cause: mayGetRowsThroughRoot (internal/apply/tablepositions.go) holds for any transaction in doubt, and nothing detaches after the verdict.
@@ -11,7 +12,8 @@ query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id)" "CR
   "CREATE TABLE event_default PARTITION OF event DEFAULT" "CREATE TABLE other (id int PRIMARY KEY)"
 query_publisher "INSERT INTO event VALUES (1), (11)" "CREATE PUBLICATION p FOR TABLE event, other WITH (publish_via_partition_root)"
 start_replication
-query_publisher "BEGIN; INSERT INTO other VALUES (1); PREPARE TRANSACTION 'unrelated'"
+written_table=other; [ "${VARIANT:-}" != related ] || written_table=event
+query_publisher "BEGIN; INSERT INTO $written_table VALUES (12); PREPARE TRANSACTION 'unrelated'"
 ! is_control || query_publisher "COMMIT PREPARED 'unrelated'"
 query_publisher "ALTER PUBLICATION p SET TABLE event_default, other" && wait_for_subscriber 30 || fail_setup "publication change"
 is_control || query_publisher "COMMIT PREPARED 'unrelated'"
