@@ -13,10 +13,11 @@ import (
 )
 
 var (
-	errNoReport     = errors.New("the applier has not reported")
-	errOtherHistory = errors.New("the relay's change log is not known to be that of the current publisher")
-	errPendingCopy  = errors.New("a copy is outstanding")
-	errStaleReport  = errors.New("the applier has not checked the subscriber since the wait began")
+	errNoReport      = errors.New("the applier has not reported")
+	errRelayStarting = errors.New("its relay is starting")
+	errOtherHistory  = errors.New("the relay's change log is not known to be that of the current publisher")
+	errPendingCopy   = errors.New("a copy is outstanding")
+	errStaleReport   = errors.New("the applier has not checked the subscriber since the wait began")
 )
 
 // waitPosition is a position to wait for.
@@ -42,6 +43,8 @@ func (s *Subscription) checkApplied(expected waitPosition) error {
 		return errNoReport
 	case !s.view.hasHistory(expected):
 		return errOtherHistory
+	case s.view.relay.State == protocol.RelayStarting: // after an upgrade, it has yet to read the definitions that later DDL needs
+		return errRelayStarting
 	case s.view.Report.ConfirmedLSN < max(expected.lsn, 1):
 		return fmt.Errorf("applied_lsn is %s and confirmed_lsn is %s, expected at least %s", s.AppliedLSN, s.view.Report.ConfirmedLSN, expected.lsn)
 	case s.HasPendingCopy:

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"errors"
 	"testing"
 
 	"pgfanout/internal/base/pg"
@@ -32,6 +33,19 @@ func TestLaterApplierHidesReportOfFormerOne(t *testing.T) {
 		later := relaySlot{SlotStatus: &protocol.SlotStatus{State: test.state, ReportAge: 1, Report: &protocol.Report{Epoch: 2, ConfirmedLSN: test.confirmedLSN}}}
 		if later.isBetterThan(former) != test.expected || former.isBetterThan(later) == test.expected {
 			t.Errorf("%+v: the other view is selected", test)
+		}
+	}
+}
+
+func TestWaitOutlastsTheStartOfTheRelay(t *testing.T) {
+	primary := publisher.HostStatus{IsPrimary: true, Timeline: 1}
+	for state, expected := range map[protocol.RelayState]error{protocol.RelayStarting: errRelayStarting, protocol.RelayStreaming: nil} {
+		subscription := Subscription{view: relaySlot{
+			SlotStatus: &protocol.SlotStatus{Report: &protocol.Report{ConfirmedLSN: 10}},
+			relay:      &protocol.RelayStatus{State: state, Incarnation: primary.GetIncarnation()},
+		}}
+		if actual := subscription.checkApplied(waitPosition{lsn: 10, primary: primary}); !errors.Is(actual, expected) {
+			t.Errorf("relay state %s: expected %v, actual %v", state, expected, actual)
 		}
 	}
 }
