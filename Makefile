@@ -5,7 +5,7 @@ GOLANGCI_LINT ?= golangci-lint
 
 # Each test runs several servers, and the default of `go test` runs up to CPU_COUNT squared tests at once.
 CPU_COUNT = $(shell nproc)
-TEST_CONCURRENCY = -p $$((1 + $(CPU_COUNT) / 6)) -parallel $$((1 + $(CPU_COUNT) / 2))
+TEST_CONCURRENCY = -p $$((1 + $(CPU_COUNT) / 12)) -parallel $$((1 + $(CPU_COUNT) / 2))
 
 .PHONY: build test test-bugs lint demo bench dist clean
 
