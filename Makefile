@@ -15,7 +15,8 @@ build:
 test: build
 	scripts/install-postgres 15 16 17 18
 	-scripts/install-pgbouncer # if this fails, so do only the tests that need it
-	go test -count=1 -timeout=45m $(TEST_CONCURRENCY) $(TEST_FLAGS) ./...
+	go test -count=1 -timeout=45m $(TEST_CONCURRENCY) $(TEST_FLAGS) $$(go list ./... | grep -v '/testbed/scale$$')
+	go test -count=1 -timeout=45m $(TEST_CONCURRENCY) $(TEST_FLAGS) ./testbed/scale # alone, because its clients fail after 1.5 s of silence
 
 # This needs root and the programs in testbed/bugs/packages.txt.
 test-bugs: build

@@ -10,3 +10,6 @@ Which request timed out is not known; one for a relay's status has the shortest 
 **Change.** `make test` runs three packages at once on 32 cores. No test and no timeout is changed, so a command still fails if its relay is starved for that long.
 
 **Test.** None.
+
+`TestScenariosAtSmallSizes/subscriptions` then failed beside `testbed/compat` with "the stream is silent": its 40 clients do not reconnect after 1.5 s of silence.
+`make test` now runs `testbed/scale` alone, after the other packages. That test is unchanged too.
