@@ -25,7 +25,7 @@ func restoreDatabase(t *testing.T, database topology.Database, path string) {
 
 func TestSubscriberFromSchemaOnlyDump(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"199f98b", "59b1c9e", "eb54f0b", "current"} {
+	for _, release := range []string{"199f98b", "59b1c9e", "eb54f0b", "10f5c061", "current"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			binary, err := topology.GetBinary("pgfanout")

@@ -114,7 +114,7 @@ func (c *cluster) requireEqualWithoutCopy(t *testing.T) {
 }
 
 func TestUpgrade(t *testing.T) {
-	for _, commit := range []string{"199f98b", "59b1c9e", "eb54f0b"} {
+	for _, commit := range []string{"199f98b", "59b1c9e", "eb54f0b", "10f5c061"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			testUpgradeFrom(t, buildPreviousRelease(t, commit))
