@@ -23,7 +23,7 @@ const (
 // Pages then fill with versions, and each update that leaves its page adds an index entry, whose unique check visits
 // every version of the row. With a low fillfactor the row moves to a page that has room for many more versions. That
 // can multiply the size of the live rows, so it is done only to a table whose updates have already doubled it
-// (journal/hot-rows-without-pruning.md).
+// (journal/decisions/hot-rows-without-pruning.md).
 type fillfactorAdjuster struct {
 	id          store.ID
 	logger      *slog.Logger

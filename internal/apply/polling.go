@@ -6,7 +6,7 @@ import (
 	"pgfanout/internal/config"
 )
 
-// minPollingCoreCount is the number of cores below which polling backends delay those that write (journal/verdict-cycle.md).
+// minPollingCoreCount is the number of cores below which polling backends delay those that write (journal/decisions/verdict-cycle.md).
 const minPollingCoreCount = 6
 
 // isPollingAllowed implements busy_wait. No query returns a server's number of cores, so the default forbids polling

@@ -18,7 +18,7 @@ import (
 )
 
 // speculator writes the first rows of a large transaction while that is open on the publisher, so that the
-// commits after it wait only for the rest (journal/large-transactions.md).
+// commits after it wait only for the rest (journal/decisions/large-transactions.md).
 //
 //  1. It writes the rows of the relay's preview in a subscriber transaction of its own, each after the commits
 //     that precede the row in WAL. The publisher's row locks keep later commits from changing the same rows.

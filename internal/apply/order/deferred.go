@@ -15,7 +15,7 @@ const (
 )
 
 // bufferedEntry is a Prepare entry whose verdict the relay already has. It is deferred because a transaction that
-// is prepared keeps the subscriber from pruning, which halves its rate (journal/late-prepare.md).
+// is prepared keeps the subscriber from pruning, which halves its rate (journal/decisions/late-prepare.md).
 //
 // It is returned to the stream, and then applied like any other:
 //   - before its verdict. The publisher has kept its rows locked until then, so no entry in between depends on it.

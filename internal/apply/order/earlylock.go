@@ -8,7 +8,7 @@ import (
 )
 
 // A PREPARE with DDL whose commit has already been received takes its locks early, that is, as if it were due.
-// Otherwise each new partition would cost a session (requireLockedParents, journal/migrations-in-a-backlog.md).
+// Otherwise each new partition would cost a session (requireLockedParents, journal/decisions/migrations-in-a-backlog.md).
 // The publisher need not have held those locks, so the first conflict or stop that involves them releases the
 // transaction, and the process takes no further ones.
 

@@ -47,7 +47,7 @@ type Options struct {
 	// IsCoalescing implements coalesce_resolved_prepares: a deferred transaction commits as an ordinary one.
 	// That saves both of its flushes, so a subscriber catches up as fast as without two-phase transactions. It is
 	// off by default because it relaxes P3. Turn it on if `status` reports that verdict flushes limit a subscriber,
-	// and nothing there needs to see every GID (journal/coalesced-prepares.md).
+	// and nothing there needs to see every GID (journal/decisions/coalesced-prepares.md).
 	IsCoalescing bool
 	// CompactionInterval is the least number of records between two that make earlier ones obsolete. It must
 	// exceed the number of incomplete batches.

@@ -44,7 +44,7 @@ func (p *policy) recordSubmission(batch *queuedBatch, queueLength int) {
 }
 
 // hasScatteredUpdates reports that batches should be small. Larger ones would merge nothing, and their uncommitted
-// versions would fill the pages, so that few updates are HOT (journal/cost-of-rows.md).
+// versions would fill the pages, so that few updates are HOT (journal/decisions/cost-of-rows.md).
 func (b *queuedBatch) hasScatteredUpdates() bool {
 	const maxDependentShare = 16
 	count := countOperations(b.Dependencies, ^CommitIndex(0))

@@ -23,7 +23,7 @@ const (
 	// MaxBatchCount bounds the incomplete batches, and so how far PREPAREs run ahead.
 	MaxBatchCount = 64
 	// SmallBatchFactor multiplies MaxBatchCount and roundLength while all incomplete batches are small, as those of
-	// transactions with triggers are. A run costs as much as several of them (journal/subscriber-triggers.md).
+	// transactions with triggers are. A run costs as much as several of them (journal/decisions/subscriber-triggers.md).
 	SmallBatchFactor = 5
 	// maxSmallOperationCount bounds a small batch, which also has no PREPARE or verdict.
 	maxSmallOperationCount = 16

@@ -9,7 +9,7 @@ import (
 )
 
 // maxBackwardPartitionCount limits getBackwardCondition, whose subquery the server initializes for
-// each partition. With 1,000 that triples the cost of a statement (journal/many-tables.md).
+// each partition. With 1,000 that triples the cost of a statement (journal/decisions/many-tables.md).
 const maxBackwardPartitionCount = 64
 
 // tableBuilder derives a Table from the subscriber's catalog rows. Afterwards only the statement cache and

@@ -20,7 +20,7 @@ const (
 // no longer has the highest ctid, and an index scan in either direction visits most of them. So each backend
 // keeps the results of its slow scans in custom settings, by a hash of the key, and currtid2 follows the update
 // chain from there. A hint may be stale or belong to another row or table; it counts only if it leads to a
-// visible row with the key. See journal/hot-rows-without-pruning.md.
+// visible row with the key. See journal/decisions/hot-rows-without-pruning.md.
 func (b *builder) buildHintedLookup(indexScan string) string {
 	relation := pg.QuoteLiteral(b.shape.partition.name)
 	hashInputs := []string{relation}

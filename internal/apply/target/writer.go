@@ -35,7 +35,7 @@ const fireDeferredTriggersSQL = "SET CONSTRAINTS ALL IMMEDIATE"
 type Writer struct {
 	Conn *pipeline.Conn
 	// IsPruningBlocked is set while an old transaction keeps the subscriber from removing row versions.
-	// Lookups then cost a few microseconds more, and far less on hot rows (journal/hot-rows-without-pruning.md).
+	// Lookups then cost a few microseconds more, and far less on hot rows (journal/decisions/hot-rows-without-pruning.md).
 	IsPruningBlocked *atomic.Bool
 	// PlanSize estimates the bytes that one backend needs for all statements of the writers that share it.
 	PlanSize    *atomic.Int64
@@ -288,7 +288,7 @@ func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error
 	return nil
 }
 
-// addPlanSize includes a share of the table's catalog caches. The sizes are measured (journal/statement-cliffs.md).
+// addPlanSize includes a share of the table's catalog caches. The sizes are measured (journal/decisions/statement-cliffs.md).
 func (w *Writer) addPlanSize(s shape) {
 	baseSize := 45_000
 	parameterSize := 4300

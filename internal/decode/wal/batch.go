@@ -31,7 +31,7 @@ func (b *Batch) Release() {
 func (b *Batch) reset() {
 	b.Release()
 	// Another core has these cache lines. Clearing takes them back in bulk, which is faster than one
-	// miss for each record; see journal/decode-speed.md.
+	// miss for each record; see journal/decisions/decode-speed.md.
 	clear(b.Records)
 	clear(b.blocks)
 	b.Records = b.Records[:0]

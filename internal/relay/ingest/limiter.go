@@ -4,7 +4,7 @@ import "time"
 
 // A read that reaches the end of the publisher's WAL wakes the decoder and costs one write for each
 // stream, whatever its size. Such reads are spaced only while the publisher sends so many messages that a
-// read for each would exceed maxReadRate or maxWriteRate. See journal/relay-ingestion.md.
+// read for each would exceed maxReadRate or maxWriteRate. See journal/decisions/relay-ingestion.md.
 const (
 	maxReadRate           = 4000 // a second
 	maxWriteRate          = 50_000

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: P1 (exactly once), A1 (journal/bug-adopt-unproven-lsn.md: the subscriber must have the rows of --lsn).
+# Promise: P1 (exactly once), A1 (journal/bugs/adopt-unproven-lsn.md: the subscriber must have the rows of --lsn).
 # Trigger: a dump of an insert-only table is adopted with an LSN before its last INSERT.
 #   VARIANT=delete: the publication omits only TRUNCATE, and the LSN follows a DELETE that the dump lacks.
 # Expected: `adopt` refuses, as it does if all actions are published (the control).

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: P1, A1 (journal/bug-adopt-unproven-lsn.md: the subscriber must have the rows of --lsn).
+# Promise: P1, A1 (journal/bugs/adopt-unproven-lsn.md: the subscriber must have the rows of --lsn).
 # Trigger: a restored dump is adopted with an LSN after an UPDATE of a TOAST value that it lacks, and the row's key changes later.
 # Expected: `adopt` refuses, as it does without the key change (the control).
 # Actual: `adopt` and `wait` exit with 0, and the UPDATE never arrives.

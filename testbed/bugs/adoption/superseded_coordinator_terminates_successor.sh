@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: a superseded coordinator exits (journal/bug-coordinator-copied-log.md).
+# Promise: a superseded coordinator exits (journal/bugs/coordinator-copied-log.md).
 # Trigger: a coordinator starts on a copy of the data directory while the first, in its recovery, waits for a backend of its crashed
 #   run to exit. That backend is paused for 2 s, as by a slow disk. CONTROL=1 does not pause it.
 # Expected: the first exits, and the second runs undisturbed.

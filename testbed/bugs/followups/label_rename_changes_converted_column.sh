@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: P1, D4; journal/bug-type-change-reaches-other-columns.md.
+# Promise: P1, D4; journal/bugs/type-change-reaches-other-columns.md.
 # Trigger: the applier adds a text column, which the operator converts to a replicated enum. The publisher renames a label of that enum.
 #   CONTROL=1 omits the local conversion.
 # Expected: the column keeps the publisher's text, or the subscription stops.
