@@ -10,6 +10,6 @@ The printed remedies did not resume it. The refusal of `adopt` for a missing col
 **Fix.** At the final position it checks the tables that the publisher has altered since. It refuses one whose first pending row or `TRUNCATE` fails for the same reason, and names two remedies: undoing the DDL on the subscriber, or `resync`.
 A table without earlier rows is still accepted. Without the operator's credential the change log cannot be read, and the applier stops as before.
 
-**Test.** `switchover/adopt_stops_at_rows_before_local_ddl.sh`, with the variants `rename`, `column` and `truncate`. It runs the remedies.
+**Test.** `adoption/adopt_stops_at_rows_before_local_ddl.sh`, with the variants `rename`, `column` and `truncate`. It runs the remedies.
 
 **Cost.** One read of the schema at the position while the built-in subscription is stopped, and one of the backlog if a table no longer matches.

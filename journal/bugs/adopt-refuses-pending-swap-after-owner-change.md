@@ -10,4 +10,4 @@ It does not examine whether the successor still has its former name, or is missi
 
 **Status.** Open.
 
-**Test.** `testbed/bugs/regressions/adopt_refuses_pending_swap_after_owner_change.sh`.
+**Test.** `testbed/bugs/adoption/adopt_refuses_pending_swap_after_owner_change.sh`.

@@ -8,4 +8,4 @@
 
 **Fix.** `listWrittenTables` omits the tables of a PREPARE whose rollback is in the change log. The applier passes such an entry by itself. One that has committed or is in doubt still counts.
 
-**Test.** `cutover/adopt_refuses_rolled_back_prepare.sh`, with the variants `distant` and `commit`.
+**Test.** `adoption/adopt_refuses_rolled_back_prepare.sh`, with the variants `distant` and `commit`.

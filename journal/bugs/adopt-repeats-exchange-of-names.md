@@ -11,6 +11,6 @@ A base backup has the publisher's OIDs and column numbers, which decide it exact
 
 **Rejected.** Offering to undo the DDL on a built-in subscriber. Nothing distinguishes two exchanges from one.
 
-**Test.** `cutover/adopt_repeats_exchange_of_names.sh`, with the variants `column`, `add`, `schema`, `credential` and `backup`. It runs the remedies.
+**Test.** `adoption/adopt_repeats_exchange_of_names.sh`, with the variants `column`, `add`, `schema`, `credential` and `backup`. It runs the remedies.
 
 **Cost.** One catalog query on the publisher. A pending exchange that only the publisher has is refused too if both objects were otherwise altered on the subscriber, as by `OWNER TO`.

@@ -18,6 +18,6 @@ objects were created or altered after the built-in subscription's copy.
 **Not covered.** Without the operator's credential, only the tables whose present names differ are known, so a reverted exchange and one of partitions or parents are not detected.
 A subscriber that has an exchange and the `DROP TABLE` of the same transaction is adopted, and its applier then stops and asks for `resync`.
 
-**Test.** `cutover/adopt_repeats_superseded_exchange_of_names.sh`, with the variants `rename`, `revert`, `partition`, `parent` and `drop`. It runs the remedy.
+**Test.** `adoption/adopt_repeats_superseded_exchange_of_names.sh`, with the variants `rename`, `revert`, `partition`, `parent` and `drop`. It runs the remedy.
 
 `VARIANT=credential` of `adopt_repeats_superseded_exchange_of_names` shows a case that remains open.

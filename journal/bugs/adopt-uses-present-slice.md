@@ -10,9 +10,9 @@ Conversely, it accepted a table that was created on both servers during its comp
 **Fix.** Every table of the slice at the final position must be subscribed. For a disabled subscription, later tables and DDL are left to the applier, as for a backup.
 A run that finds a stored position checks no table.
 
-**Test.** `deployment/interrupted_adopt_is_refused_after_ddl.sh` and `deployment/adopt_misses_table_published_meanwhile.sh`.
+**Test.** `adoption/interrupted_adopt_is_refused_after_ddl.sh` and `adoption/adopt_misses_table_published_meanwhile.sh`.
 
 **Cost.** A table that is published during `adopt` needs `REFRESH PUBLICATION` and another run. The earlier slice is read with the operator's credential.
 
 **Faults of the first fix,** found by an independent test, by a model. It refused a table that both servers had dropped or renamed since the position
-(`switchover/adopt_is_refused_after_drop_on_both_servers.sh`). Only a table that the subscriber has must now be subscribed.
+(`adoption/adopt_is_refused_after_drop_on_both_servers.sh`). Only a table that the subscriber has must now be subscribed.

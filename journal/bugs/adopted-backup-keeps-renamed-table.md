@@ -8,6 +8,6 @@
 
 **Fix.** `adopt` again refuses a table that was outside the slice at that LSN under another name.
 
-**Test.** `cutover/adopted_backup_keeps_renamed_later_table.sh`.
+**Test.** `adoption/adopted_backup_keeps_renamed_later_table.sh`.
 
 **Cost.** None against 0.3.0, which refused too.

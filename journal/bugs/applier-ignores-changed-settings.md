@@ -10,6 +10,6 @@
 
 **Rejected.** A periodic reload, which leaves an interval in which rows are deleted. Following both directions, because a partly written file could lack the key. Comparing with the current value instead of that at the start: an independent test, by a model, changed `"all"` to `"none"` and back, and the applier stayed blocked.
 
-**Test.** `procedures/applier_ignores_keep_setting.sh` and `operations/applier_ignores_exempted_slot.sh`.
+**Test.** `applier/applier_ignores_keep_setting.sh` and `relay/applier_ignores_exempted_slot.sh`.
 
 **Cost.** One read of the file for each session, copy, and transaction with DDL or `TRUNCATE`.

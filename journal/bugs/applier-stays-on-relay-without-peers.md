@@ -10,4 +10,4 @@
 
 **Cost.** With several relays, one status request from each applier to each relay every 2 s.
 
-**Test.** `testbed/bugs/core/applier_stays_on_relay_without_peers.sh`, `testbed/bugs/core/partitioned_relay_streams_former_primary.sh` and `TestRelayLeadsOnlyStalledRelayOrEarlierTimeline`.
+**Test.** `testbed/bugs/relay/applier_stays_on_relay_without_peers.sh`, `testbed/bugs/failover/partitioned_relay_streams_former_primary.sh` and `TestRelayLeadsOnlyStalledRelayOrEarlierTimeline`.

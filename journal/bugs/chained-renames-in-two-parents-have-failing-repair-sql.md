@@ -9,4 +9,4 @@ An exchange of two names does the same. Release 0.3.0 stops too.
 
 **State.** Open. Run the publisher's statements, with `NO INHERIT` and `INHERIT`, on the subscriber.
 
-**Test.** `testbed/bugs/regressions/chained_renames_in_two_parents_have_failing_repair_sql.sh`.
+**Test.** `testbed/bugs/partitions/chained_renames_in_two_parents_have_failing_repair_sql.sh`.

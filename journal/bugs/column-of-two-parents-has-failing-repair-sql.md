@@ -13,5 +13,5 @@ there in the same message. Otherwise the subscription stops as before, as it doe
 and each of the two statements may fail by itself and be replaced by another kind of conversion. It was not implemented.
 Convert both parents on the subscriber, between `NO INHERIT` and `INHERIT`.
 
-**Test.** `testbed/bugs/runbook/column_of_two_parents_has_failing_repair_sql.sh`, with the variant `rename`, and `type` as an expected failure. The last three scenarios of
+**Test.** `testbed/bugs/partitions/column_of_two_parents_has_failing_repair_sql.sh`, with the variant `rename`, and `type` as an expected failure. The last three scenarios of
 `inherited_columns.txt` check the values, the remedy for a conversion, and that a former parent keeps its column.

@@ -8,6 +8,6 @@
 
 **Fix.** On that timeline, it accepts only the host that it has checked.
 
-**Test.** `known/command_moves_to_equal_timeline.sh`.
+**Test.** `failover/command_moves_to_equal_timeline.sh`.
 
 **Cost.** If the `dsn` names one server by two addresses, a command fails when the first becomes unreachable, and must be repeated.

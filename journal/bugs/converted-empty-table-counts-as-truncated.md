@@ -19,5 +19,5 @@ The check also reads a leaf's layout in the snapshot of its file number. A rewri
 
 **Not covered.** Two rewrites of an empty table by a stored generated column of the subscriber's own: its restoration after a repair, and its addition to the root for a new partition. Neither was reproduced.
 
-**Test.** `testbed/bugs/regressions/converted_empty_table_counts_as_truncated.sh`, with the variants `existing`, `domain` and `partition`. Each ends with a `TRUNCATE` on the subscriber
+**Test.** `testbed/bugs/ddl/converted_empty_table_counts_as_truncated.sh`, with the variants `existing`, `domain` and `partition`. Each ends with a `TRUNCATE` on the subscriber
 that a rewrite must not hide. No variant has the alignment. That last step first used `timestamptz`, which causes a copy and so restores the rows.

@@ -19,4 +19,4 @@ paused deletes them too. Below a root without a key, each UPDATE and DELETE of a
 
 **Limit.** `TRUNCATE`, a rewrite and the copy of a filtered table still treat an accepted partition like any replicated table.
 
-**Test.** `testbed/bugs/closing/copy_empties_accepted_partition.sh` and `testbed/compat/testdata/released_keys.txt`.
+**Test.** `testbed/bugs/partitions/copy_empties_accepted_partition.sh` and `testbed/compat/testdata/released_keys.txt`.

@@ -12,7 +12,7 @@ For `verify` and `repair` the privilege counts among the grants that confinement
 **Failed attempts.** At first a copy read directly too, so a type's owner could revoke the privilege and then run a new index's function as pgfanout's role.
 Calling each type's send function failed on 18.6, as reducing a domain to its base type needs the privilege. Text would have to be converted back as pgfanout's role.
 
-**Test.** `procedures/copy_needs_unlisted_type_privilege.sh` with the variants `code` and `nested`, `guards/new_index_runs_owner_function.sh` with `type`, and `TestConfinedCopyNeedsNoTypePrivilege`.
+**Test.** `privileges/copy_needs_unlisted_type_privilege.sh` with the variants `code` and `nested`, `privileges/new_index_runs_owner_function.sh` with `type`, and `TestConfinedCopyNeedsNoTypePrivilege`.
 
 **Still open.** The lookups of `verify` have constants of the key's types, so its direct read remains, and with it the variant `verify` of the latter script.
 

@@ -14,7 +14,7 @@ transaction has an exclusive lock on it. The partition has [its own fix](rolling
 whose drop has committed is lost. For a prepared drop, the row's `xmax` would identify it, but the Prepare entry is already in the log, and a verdict carries no DDL to the subscriber.
 The conflict names the constraint, and clears once that is dropped on the subscriber.
 
-**Test.** `deployment/ddl_during_upgrade_stops_subscription.sh`, which is expected to fail except in its variants `truncate` and `partition`.
+**Test.** `upgrade/ddl_during_upgrade_stops_subscription.sh`, which is expected to fail except in its variants `truncate` and `partition`.
 
 **Cost.** A check that finds a new table or partition reads the lock table once.
 

@@ -14,4 +14,4 @@ Detaching it automatically at the conflict was not built, because it would miss 
 
 **Cost.** One query at each such conflict.
 
-**Test.** `testbed/compat/testdata/removed_ranges.txt` runs the remedy. `testbed/bugs/migrations/detached_partition_rejects_rows_of_default.sh` expects no stop, and so is expected to fail.
+**Test.** `testbed/compat/testdata/removed_ranges.txt` runs the remedy. `testbed/bugs/partitions/detached_partition_rejects_rows_of_default.sh` expects no stop, and so is expected to fail.

@@ -10,4 +10,4 @@
 
 **Limit.** The connection and its handshake, two round trips, must still end within 1 s. A longer timeout would let one silent relay delay each session's start and each `wait`.
 
-**Test.** `testbed/bugs/core/distant_relay_blocks_subscriber_with_standby.sh`.
+**Test.** `testbed/bugs/failover/distant_relay_blocks_subscriber_with_standby.sh`.

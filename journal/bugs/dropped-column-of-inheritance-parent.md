@@ -13,7 +13,7 @@ A column that is added again takes the collation of the child's, and its base ty
 
 **Cost.** A few catalog queries for each dropped, released or converted column. Those children's columns and constraints become local.
 
-**Test.** `testbed/bugs/applications/dropped_column_of_inheritance_parent_blocks.sh` and `testbed/compat/testdata/kept_columns.txt`.
+**Test.** `testbed/bugs/partitions/dropped_column_of_inheritance_parent_blocks.sh` and `testbed/compat/testdata/kept_columns.txt`.
 
 ## Children that the applier has created
 
@@ -26,6 +26,6 @@ The applier links a child by `INHERIT`, so all its columns and constraints are l
 ## Regression
 
 An independent test of tables, by a model, found that the applier panicked if a table entered the slice in the same message. Such a change had just begun to list
-dropped columns, and `DropsColumn` read its missing earlier version. `columns/entering_table_and_inherited_column_drop_crash_applier.sh` shows it.
+dropped columns, and `DropsColumn` read its missing earlier version. `partitions/entering_table_and_inherited_column_drop_crash_applier.sh` shows it.
 
-The same test found that a child kept a dropped `CHECK` once that had become local (`columns/child_keeps_dropped_check_after_suspended_link.sh`). It is now dropped at each level.
+The same test found that a child kept a dropped `CHECK` once that had become local (`partitions/child_keeps_dropped_check_after_suspended_link.sh`). It is now dropped at each level.

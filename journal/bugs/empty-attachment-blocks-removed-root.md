@@ -8,10 +8,10 @@
 
 **Fix.** Before that stop, the relay asks the publisher whether the table has ever had a row. It has not if its first file has no block and no free space map. It then counts as a new partition.
 
-**Failed attempt.** Without the condition the script passes, but `removal/removed_root_lacks_attached_rows.sh` silently loses rows again.
+**Failed attempt.** Without the condition the script passes, but `partitions/removed_root_lacks_attached_rows.sh` silently loses rows again.
 
 **Limit.** A table that has been written or dropped since has no such proof (`removal/change_before_removal_needs_canceled_copy`, variant `attached`, expected to fail).
 
-**Test.** `removal/empty_attachment_blocks_removed_root.sh`. `canceled_copies.txt` also has tables that `VACUUM` and `TRUNCATE` have emptied.
+**Test.** `partitions/empty_attachment_blocks_removed_root.sh`. `canceled_copies.txt` also has tables that `VACUUM` and `TRUNCATE` have emptied.
 
 **Cost.** One connection and one query on the publisher in each step of such a copy.

@@ -2,7 +2,7 @@
 
 **Found by** a run of the bug scripts under load.
 
-**Symptom.** The setup of `cutover/wait_reports_loss_after_resync_of_empty_database.sh` failed with "the empty database is not refused".
+**Symptom.** The setup of `commands/wait_reports_loss_after_resync_of_empty_database.sh` failed with "the empty database is not refused".
 
 **Cause.** `wait` succeeds on the applier's report, and the relay stores the slot's first confirmation at its next synchronization. Until then the slot is `copying`, and
 admits a database without a position. In each of two such runs the slot was `copying`, the database got a full copy, and `verify` found it equal.

@@ -10,6 +10,6 @@
 
 **Rejected.** Tolerating only the count's error, the reported cause: the scan then failed in the same way. Exit code 0 without the count, which proves nothing.
 
-**Test.** `procedures/foreign_partition_fails_verify.sh`, which runs both remedies.
+**Test.** `commands/foreign_partition_fails_verify.sh`, which runs both remedies.
 
 **Cost.** Such a comparison needs `SELECT` on the leaves.

@@ -10,4 +10,4 @@
 
 **Not changed.** An operator's command still waits for such a backend without naming it. It does not retry, so the same timeout would fail a command that only has to wait for a slow exit.
 
-**Test.** `testbed/bugs/core/hung_backend_blocks_fence_without_cause.sh`.
+**Test.** `testbed/bugs/applier/hung_backend_blocks_fence_without_cause.sh`.

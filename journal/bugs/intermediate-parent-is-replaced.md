@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `testbed/bugs/definitions/republished_intermediate_parent_is_replaced.sh`.
+**Test.** `testbed/bugs/partitions/republished_intermediate_parent_is_replaced.sh`.

@@ -14,4 +14,4 @@
 
 **Limit.** There is no repair SQL if the same transaction removes the partition, or in a copy.
 
-**Test.** `testbed/bugs/migrations/kept_leaf_rejects_row_of_default_partition.sh` and `testbed/compat/testdata/removed_ranges.txt`.
+**Test.** `testbed/bugs/partitions/kept_leaf_rejects_row_of_default_partition.sh` and `testbed/compat/testdata/removed_ranges.txt`.

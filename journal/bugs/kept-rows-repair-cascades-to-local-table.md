@@ -9,4 +9,4 @@ It came with [that check](resync-deletes-kept-partition-rows.md); 0.3.0 keeps th
 
 **Fix.** The stop with that `DELETE` [was undone](resync-repair-deletes-published-rows-of-root.md).
 
-**Test.** `testbed/bugs/regressions/kept_rows_repair_cascades_to_local_table.sh`.
+**Test.** `testbed/bugs/ddl/kept_rows_repair_cascades_to_local_table.sh`.

@@ -8,4 +8,4 @@
 
 **Fix.** No index is the key if the publisher's key has such a column. The lookup without a key compares that column as text, and still searches the index for the others. Removing the column from the comparison instead would change a row that differs from the publisher's.
 
-**Test.** `testbed/bugs/runbook/key_without_incomparable_array_blocks_update.sh`, also with `VARIANT=delete`, and the last scenario of `testbed/compat/testdata/box_arrays.txt`.
+**Test.** `testbed/bugs/applier/key_without_incomparable_array_blocks_update.sh`, also with `VARIANT=delete`, and the last scenario of `testbed/compat/testdata/box_arrays.txt`.

@@ -12,9 +12,9 @@
 **Unchanged.** `repair` skips a published root with a pending new partition, and `adopt` refuses a dump whose table has pending column DDL. Their rows cannot be compared at that position.
 The tests run the advised `resync`.
 
-**Test.** `procedures/repair_fails_beside_new_partitions.sh` and `cutover/adopt_refuses_dump_after_ddl.sh`.
+**Test.** `commands/repair_fails_beside_new_partitions.sh` and `adoption/adopt_refuses_dump_after_ddl.sh`.
 
 **Cost.** One more read of the schema from a relay if a table is missing.
 
 **Faults of the first fix,** found by an independent test, by a model. A new root passed although its partition had existed at the position
-(`switchover/repair_passes_table_below_later_root.sh`). Every partition must now be new too.
+(`commands/repair_passes_table_below_later_root.sh`). Every partition must now be new too.

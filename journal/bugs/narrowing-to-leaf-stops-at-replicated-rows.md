@@ -9,4 +9,4 @@ instead of the root, the subscription stopped at "rows that may be the subscribe
 
 **Fix.** It now frees a range only for a default partition that the parent's change lists. One that is published later gets the range then. No cost.
 
-**Test.** `testbed/bugs/revisions/narrowing_to_leaf_stops_at_replicated_rows.sh`, and its variant `default`.
+**Test.** `testbed/bugs/partitions/narrowing_to_leaf_stops_at_replicated_rows.sh`, and its variant `default`.

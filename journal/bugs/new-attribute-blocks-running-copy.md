@@ -10,6 +10,6 @@
 
 **Fix.** A malformed value first restarts the staging with a new snapshot, up to three times.
 
-**Test.** `testbed/bugs/columns/new_attribute_blocks_running_copy.sh`.
+**Test.** `testbed/bugs/copies/new_attribute_blocks_running_copy.sh`.
 
 **Cost.** A value that really is malformed is reported three attempts later.

@@ -8,6 +8,6 @@
 
 **Fix.** `status` applies the test of `wait`, and shows `disconnected` with the code `relay_stalled` and both timelines. The applier now also leaves that relay.
 
-**Test.** `testbed/bugs/core/partitioned_relay_streams_former_primary.sh` and `TestSubscriptionOfAFormerPrimaryIsDisconnected`.
+**Test.** `testbed/bugs/failover/partitioned_relay_streams_former_primary.sh` and `TestSubscriptionOfAFormerPrimaryIsDisconnected`.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Cost.** One status request to each relay after such a session.
 
-**Test.** `testbed/bugs/regressions/pending_copy_keeps_applier_on_stalled_relay.sh`.
+**Test.** `testbed/bugs/relay/pending_copy_keeps_applier_on_stalled_relay.sh`.

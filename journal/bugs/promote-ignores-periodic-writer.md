@@ -15,10 +15,10 @@ still gets 3 s, and so does every writer if the credential may not read the chan
 **Rejected.** Refusing idle sessions: a pooler keeps them after the application has stopped, and a scheduled job has none. Making the publisher read-only: other slices
 and applications use it. The longest pause: one late statement of the operator would prolong the outage of a busy application.
 
-**Test.** `cutover/promote_ignores_periodic_writer.sh`.
+**Test.** `commands/promote_ignores_periodic_writer.sh`.
 
 **Cost.** The promotion of a rarely written slice takes up to 27 s longer.
 
 **Faults of the first fix,** found by an independent test, by a model. It read only 64 MiB of WAL, which other tables can fill in seconds
-(`switchover/promote_ignores_periodic_writer_of_busy_publisher.sh`). It now moves back in such steps.
-It also waited with the applier fenced, after it had read the sequences (`cutover/promote_waits_after_its_checks.sh`). All but the last 3 s now precede the fence.
+(`commands/promote_ignores_periodic_writer_of_busy_publisher.sh`). It now moves back in such steps.
+It also waited with the applier fenced, after it had read the sequences (`commands/promote_waits_after_its_checks.sh`). All but the last 3 s now precede the fence.

@@ -8,8 +8,8 @@
 
 **Fix.** The search for DDL includes those that have locked one of the slice's publications or schemas, and names the GID.
 
-**Rejected.** Counting every prepared DDL, which failed `upgrade/locked_sequence_outside_slice_fails_promote.sh`.
+**Rejected.** Counting every prepared DDL, which failed `commands/locked_sequence_outside_slice_fails_promote.sh`.
 
-**Test.** `operations/promote_ignores_prepared_publication_change.sh`.
+**Test.** `commands/promote_ignores_prepared_publication_change.sh`.
 
 **Cost.** `promote` awaits such a transaction, as it does open DDL. `--force` only warns.

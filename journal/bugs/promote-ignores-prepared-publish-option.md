@@ -10,6 +10,6 @@
 
 **Failed attempt.** Looking for that `xmax` in `pg_locks` missed a released savepoint, whose XID has no lock (variant `savepoint`).
 
-**Test.** `cutover/promote_ignores_prepared_publish_option.sh`.
+**Test.** `commands/promote_ignores_prepared_publish_option.sh`.
 
 **Cost.** None. For a released savepoint the refusal names the subtransaction, because no view shows its parent.

@@ -10,6 +10,6 @@
 
 **Rejected.** Creating every sequence of the publisher, which would expose those outside the slice.
 
-**Test.** `procedures/promote_omits_sequence_of_function.sh`.
+**Test.** `commands/promote_omits_sequence_of_function.sh`.
 
 **Cost.** A call in a comment counts too. A computed name remains unknown.

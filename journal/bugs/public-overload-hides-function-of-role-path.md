@@ -12,4 +12,4 @@
 
 **Cost.** The script may create an overload that no body calls.
 
-**Test.** `cutover/public_overload_hides_function_of_role_path.sh`, which also has such a tenant.
+**Test.** `privileges/public_overload_hides_function_of_role_path.sh`, which also has such a tenant.

@@ -10,4 +10,4 @@
 
 **Rejected.** A `PrimaryRequest` from an applier with one host would also replace the record if that host is a proxy for the true primary, after which a former primary could be accepted. Recovery alone is no proof either: a demoted host still has the later timeline, and a host that replays an archive may reach it.
 
-**Test.** `testbed/bugs/core/rebuilt_subscriber_is_taken_for_former_primary.sh`, also with `VARIANT=dump`. `VARIANT=demoted` checks that a former primary is still refused.
+**Test.** `testbed/bugs/failover/rebuilt_subscriber_is_taken_for_former_primary.sh`, also with `VARIANT=dump`. `VARIANT=demoted` checks that a former primary is still refused.

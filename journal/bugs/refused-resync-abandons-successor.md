@@ -8,6 +8,6 @@
 
 **Fix.** It checks the former primary's standby first. Moving the existing check would not suffice, because `UsePrimary` reaches a former primary only after the relay has accepted it.
 
-**Test.** `recovery/refused_resync_abandons_successor.sh`.
+**Test.** `commands/refused_resync_abandons_successor.sh`.
 
 **Cost.** One more commit of an empty message on the former primary.

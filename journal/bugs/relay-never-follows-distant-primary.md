@@ -8,6 +8,6 @@
 
 **Fix.** The queries also have the time of 50 round trips, as one ping measures it, and at most 25 s more. The script passes at 250 and 400 ms; 0.3.0 fails at 400 ms.
 
-**Test.** `testbed/bugs/core/relay_never_follows_distant_primary.sh`.
+**Test.** `testbed/bugs/failover/relay_never_follows_distant_primary.sh`.
 
 **Cost.** One round trip for each attempt.

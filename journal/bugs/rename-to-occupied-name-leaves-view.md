@@ -17,7 +17,7 @@ the repair SQL relabeled the replicated rows, and no copy followed (`label_repai
 
 **Cost.** One query for each such rename.
 
-**Test.** Those scripts, `rename_to_existing_column_leaves_view_stale`, and the open `rename_to_existing_label_leaves_view_stale` and `rename_to_existing_label_leaves_function_stale` in `testbed/bugs/clients`, and a scenario of `unrecorded_columns.txt` that runs the repair SQL.
+**Test.** Those scripts, `rename_to_existing_column_leaves_view_stale`, and the open `rename_to_existing_label_leaves_view_stale` and `rename_to_existing_label_leaves_function_stale` in `testbed/bugs/ddl`, and a scenario of `unrecorded_columns.txt` that runs the repair SQL.
 
 The same tester found two more faults of the undone stop for labels, which `clients/shared_label_repairs_rename_replicated_values` and `clients/label_repair_empties_view_at_reverted_rename` guard against.
 The open bug also affects functions and generated columns (`clients/rename_to_existing_label_leaves_function_stale`).

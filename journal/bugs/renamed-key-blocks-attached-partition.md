@@ -9,7 +9,7 @@ and so did the repair SQL. If another column took the former name, the copy comp
 
 **Fix.** Each later change of the root renames the columns of the partitions that await their keys.
 
-**Test.** `trees/renamed_key_blocks_attached_partition.sh`, with the variant `swap`.
+**Test.** `partitions/renamed_key_blocks_attached_partition.sh`, with the variant `swap`.
 
 **Cost.** None.
 

@@ -9,4 +9,4 @@
 
 **Status.** Open.
 
-**Test.** `testbed/bugs/regressions/renamed_key_blocks_attachment_of_empty_table.sh`.
+**Test.** `testbed/bugs/partitions/renamed_key_blocks_attachment_of_empty_table.sh`.

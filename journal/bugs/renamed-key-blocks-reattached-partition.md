@@ -10,4 +10,4 @@ The copy stops with `column "id" of relation "high" does not exist`. If two colu
 **Fix.** Only a table whose own constraints the entry still follows counts as one that has left; an attachment ends that. The member of a later attachment
 replaces that of an earlier one, which lacks the renames in between.
 
-**Test.** `testbed/bugs/regressions/renamed_key_blocks_reattached_partition.sh`, with the variants `swap` and `detached`.
+**Test.** `testbed/bugs/partitions/renamed_key_blocks_reattached_partition.sh`, with the variants `swap` and `detached`.

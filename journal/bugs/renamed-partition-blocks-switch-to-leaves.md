@@ -9,4 +9,4 @@ The repair SQL resumes it. Release 0.3.0 has this too.
 
 **Status.** Open.
 
-**Test.** `testbed/bugs/regressions/renamed_partition_blocks_switch_to_leaves.sh`.
+**Test.** `testbed/bugs/partitions/renamed_partition_blocks_switch_to_leaves.sh`.

@@ -8,4 +8,4 @@
 
 **Fix.** A later change of the root gives its members their new table names, as it already did for their columns.
 
-**Test.** `trees/renamed_partition_lacks_primary_key.sh`, with the variant `reuse`.
+**Test.** `failover/renamed_partition_lacks_primary_key.sh`, with the variant `reuse`.

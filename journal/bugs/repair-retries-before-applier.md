@@ -8,6 +8,6 @@
 
 **Fix.** That attempt first waits until the applier has reached the publisher's position.
 
-**Test.** `procedures/repair_retries_before_applier.sh`.
+**Test.** `commands/repair_retries_before_applier.sh`.
 
 **Cost.** Each repeated attempt on a stopped subscription takes 5 s longer.

@@ -9,4 +9,4 @@ A view then read that column instead of the renamed one, and `wait` and `verify`
 
 **Open.** Create the view again.
 
-**Test.** `testbed/bugs/regressions/restored_resync_misses_reused_column_name.sh`, with the variant `renamed`.
+**Test.** `testbed/bugs/adoption/restored_resync_misses_reused_column_name.sh`, with the variant `renamed`.

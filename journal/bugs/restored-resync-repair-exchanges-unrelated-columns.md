@@ -10,4 +10,4 @@ That removes `amount_new` from one list and the former `amount` from the other, 
 
 **Fix.** The check pairs each recorded number with the column at its position, and stops only if the names of those pairs are a permutation. It omits a table that had a subscriber-only or dropped column before a replicated one, because the positions are then unknown.
 
-**Test.** `testbed/bugs/regressions/restored_resync_repair_exchanges_unrelated_columns.sh`.
+**Test.** `testbed/bugs/adoption/restored_resync_repair_exchanges_unrelated_columns.sh`.

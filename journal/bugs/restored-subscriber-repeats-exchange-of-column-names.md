@@ -9,4 +9,4 @@ and `wait` and `verify` succeeded. Without the restore, the view is correct. 0.3
 
 **Open.** Create the view again.
 
-**Test.** `testbed/bugs/regressions/restored_subscriber_repeats_exchange_of_column_names.sh`.
+**Test.** `testbed/bugs/adoption/restored_subscriber_repeats_exchange_of_column_names.sh`.

@@ -10,4 +10,4 @@ It came with the [fix that saves such rows](resync-overwrites-retired-data.md); 
 
 **Fix.** Only a table that receives rows counts as having kept its OID.
 
-**Test.** `testbed/bugs/regressions/resync_after_publisher_restore_duplicates_all_tables.sh`.
+**Test.** `testbed/bugs/failover/resync_after_publisher_restore_duplicates_all_tables.sh`.

@@ -9,4 +9,4 @@ It does so without a restore if they were kept because the publication omits `de
 
 **State.** Open. Detach the partition on the subscriber first.
 
-**Test.** `testbed/bugs/regressions/resync_deletes_kept_rows_of_root_with_other_oid.sh`, with the variant `no_delete`.
+**Test.** `testbed/bugs/partitions/resync_deletes_kept_rows_of_root_with_other_oid.sh`, with the variant `no_delete`.

@@ -13,6 +13,6 @@ None of the 60 runs of `resync`, or of the 15 of `wait` between them, failed.
 
 **Failed reproductions.** Pausing the applier, or its link to the subscriber, during the command. The script pauses its link to the relay.
 
-**Test.** `cutover/resync_makes_applier_report_loss.sh`.
+**Test.** `commands/resync_makes_applier_report_loss.sh`.
 
 **Cost.** One round trip before a loss is reported.

@@ -10,4 +10,4 @@ It came with the [fix that saves such rows](resync-overwrites-retired-data.md); 
 
 **Fix.** Such a table is retired and saved only if the applier can do that itself. Under `"none"`, or after a refusal, the resync replaces its rows as 0.3.0 does.
 
-**Test.** `testbed/bugs/regressions/resync_repair_deletes_local_values_of_rebuilt_table.sh`, with the variants `restored` and `unprivileged`.
+**Test.** `testbed/bugs/copies/resync_repair_deletes_local_values_of_rebuilt_table.sh`, with the variants `restored` and `unprivileged`.

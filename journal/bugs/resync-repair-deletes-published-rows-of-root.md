@@ -11,4 +11,4 @@ It came with [that check](resync-deletes-kept-partition-rows.md); 0.3.0 does not
 
 **Fix.** That comparison with the publisher's bounds was undone. A `resync` stops only at rows that satisfy a recorded condition, and its repair SQL deletes no row.
 
-**Test.** `testbed/bugs/regressions/resync_repair_deletes_published_rows_of_root.sh`, with the variants `label` and `added`.
+**Test.** `testbed/bugs/partitions/resync_repair_deletes_published_rows_of_root.sh`, with the variants `label` and `added`.

@@ -9,6 +9,6 @@
 **Fix.** If `synchronous_standby_names` is set, the reset of a slot, and each command that fences the applier or skips a transaction, first commits an empty message. It refuses if that is not confirmed.
 A standby that fails between the two commits still leaves the subscription `lost` until the next `resync`, which the error says.
 
-**Test.** `known/resync_without_synchronous_standby.sh`.
+**Test.** `commands/resync_without_synchronous_standby.sh`.
 
 **Cost.** One more commit. Those commands refuse a subscriber whose synchronous standby is more than 10 s behind.

@@ -10,6 +10,6 @@ from a transaction in doubt, or from the time in which the root awaited a copy. 
 **Failed attempt.** Sending the committed changes to the root too passes the script. Where the leaf is a partition, the copy then repeats their key changes,
 and two rows that had exchanged their keys silently exchanged their subscriber-only values. A fix needs the subscriber's layout in the request, and two routes for a prepared row.
 
-**Test.** `testbed/bugs/removal/retired_root_lacks_changes_of_remaining_leaf.sh`, which is expected to fail.
+**Test.** `testbed/bugs/partitions/retired_root_lacks_changes_of_remaining_leaf.sh`, which is expected to fail.
 
 **Cost.** Nothing has changed.

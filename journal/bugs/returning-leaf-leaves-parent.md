@@ -8,6 +8,6 @@
 
 **Fix.** It is added.
 
-**Test.** `testbed/bugs/trees/returning_leaf_leaves_unpublished_parent.sh`.
+**Test.** `testbed/bugs/partitions/returning_leaf_leaves_unpublished_parent.sh`.
 
 **Cost.** None.

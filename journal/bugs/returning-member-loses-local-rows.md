@@ -19,4 +19,4 @@ relies on its own check, and the ancestors of a table of the slice are claimed a
 
 **Cost.** Such an attachment scans the retired partitions. As for any retired table, a restore or an operator's rewrite in between needs `resync --table`.
 
-**Test.** `testbed/bugs/closing/returning_member_loses_local_rows.sh` and `testbed/compat/testdata/unpublished_ancestors.txt`.
+**Test.** `testbed/bugs/partitions/returning_member_loses_local_rows.sh` and `testbed/compat/testdata/unpublished_ancestors.txt`.

@@ -14,4 +14,4 @@ intermediate table returns with that bound, since the publisher's is outside the
 
 **Cost.** Migration 009, one row for each detached partition, and one statement in each entry that changes a tree.
 
-**Test.** `testbed/bugs/closing/returning_partition_stays_detached.sh` and `testbed/compat/testdata/unpublished_ancestors.txt`.
+**Test.** `testbed/bugs/partitions/returning_partition_stays_detached.sh` and `testbed/compat/testdata/unpublished_ancestors.txt`.

@@ -8,4 +8,4 @@
 
 **Status.** Open. Removing the abandoned host from `publisher.dsn` before its relay starts prevents it.
 
-**Test.** `testbed/bugs/regressions/returning_relay_follows_abandoned_successor.sh`.
+**Test.** `testbed/bugs/failover/returning_relay_follows_abandoned_successor.sh`.

@@ -9,6 +9,6 @@
 
 **Fix.** Since ec102665, `renewRetirements` also renews the retirement of a table that the transaction may have rewritten. The script failed in 6 of 6 runs before that commit, and in none of 6 with it.
 
-**Test.** `testbed/bugs/removal/rewrite_between_removals_counts_as_local_write.sh`.
+**Test.** `testbed/bugs/copies/rewrite_between_removals_counts_as_local_write.sh`.
 
 **Cost.** One query for each returning table.

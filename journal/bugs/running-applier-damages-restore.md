@@ -10,6 +10,6 @@
 
 **Rejected.** Always sending the request first, which creates a slot for a subscriber whose store cannot be created. Deciding from the status alone, after which the relay would not show `lost`. Neither was built.
 
-**Test.** `procedures/running_applier_damages_restore.sh`, which now also counts the restore's errors.
+**Test.** `adoption/running_applier_damages_restore.sh`, which now also counts the restore's errors.
 
 **Cost.** A first applier needs a relay before it creates its schema, so it reports a missing privilege only then.

@@ -10,4 +10,4 @@
 
 **Cost.** A running applier's refusal of a former primary can take up to 3 s longer.
 
-**Test.** `testbed/bugs/regressions/running_applier_refuses_primary_of_rebuilt_standby.sh`.
+**Test.** `testbed/bugs/failover/running_applier_refuses_primary_of_rebuilt_standby.sh`.

@@ -10,9 +10,9 @@
 
 The test also showed that the script omitted a type which only a generated column uses. It now plans the types of those columns too.
 
-**Test.** `encodings/schema_script_fails_at_local_name.sh`.
+**Test.** `commands/schema_script_fails_at_local_name.sh`.
 
 **Cost.** Four more statements for each comparison.
 
 **Faults of the first fix,** found by an independent test, by a model. It failed at a byte in the publisher's catalog that has no Unicode equivalent
-(`switchover/promote_fails_at_unconvertible_publisher_text.sh`). It then reads both catalogs in the publisher's encoding again.
+(`commands/promote_fails_at_unconvertible_publisher_text.sh`). It then reads both catalogs in the publisher's encoding again.

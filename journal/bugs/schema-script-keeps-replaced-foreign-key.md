@@ -8,6 +8,6 @@
 
 **Fix.** A leaf's key is replaced like any other table's. A former definition on a partitioned ancestor is dropped there first.
 
-**Test.** `columns/schema_script_keeps_replaced_foreign_key_of_leaf.sh`.
+**Test.** `commands/schema_script_keeps_replaced_foreign_key_of_leaf.sh`.
 
 **Cost.** A leaf's own constraint of the same name is replaced.

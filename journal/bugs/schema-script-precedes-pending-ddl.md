@@ -10,6 +10,6 @@
 
 **Rejected.** Refusing every subscriber with a backlog, because a stopped one may need the script to resume.
 
-**Test.** `operations/schema_script_precedes_pending_ddl.sh`.
+**Test.** `commands/schema_script_precedes_pending_ddl.sh`.
 
 **Cost.** The command waits for up to `--timeout`, and needs a relay once the subscriber has a position.

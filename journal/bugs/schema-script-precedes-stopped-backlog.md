@@ -11,10 +11,10 @@ did not have at the position, or at its creation in the backlog. The script stil
 
 **Rejected.** Printing the constraints as comments: `ATTACH PARTITION`, identity columns and foreign keys depend on them.
 
-**Test.** `operations/schema_script_precedes_pending_ddl.sh` with the variant `stopped`, and `testbed/compat/testdata/schema_script_backlog.txt`.
+**Test.** `commands/schema_script_precedes_pending_ddl.sh` with the variant `stopped`, and `testbed/compat/testdata/schema_script_backlog.txt`.
 
 **Cost.** With `schema_changes = "none"`, such DDL needs the repair SQL of `status` instead of the script. The command reads the backlog up to the creation of the newest table.
 
 **Faults of the first fix,** found by an independent test, by a model. `REINDEX CONCURRENTLY` caused a refusal, because indexes were paired by OID
-(`switchover/schema_script_is_refused_after_reindex.sh`). New columns and new partitions were not examined (`switchover/schema_script_precedes_ddl_of_new_object.sh`). The command now also refuses a pending
+(`commands/schema_script_is_refused_after_reindex.sh`). New columns and new partitions were not examined (`commands/schema_script_precedes_ddl_of_new_object.sh`). The command now also refuses a pending
 column that the applier would add, a generated one, and a partition that may take the range of another.

@@ -8,6 +8,6 @@
 
 **Fix.** A subscription whose publications need a resync is compared as it is, and a publication that is missing at its position has no tables there.
 
-**Test.** `cutover/schema_script_refused_for_added_publication.sh`.
+**Test.** `commands/schema_script_refused_for_added_publication.sh`.
 
 **Cost.** None.

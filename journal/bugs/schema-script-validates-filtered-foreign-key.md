@@ -10,6 +10,6 @@
 
 **Rejected.** Omitting the key, which would accept invalid writes after a promotion. The first test of a published root passed without the fix, because the applier creates such a table unpartitioned.
 
-**Test.** `procedures/schema_script_validates_filtered_foreign_key.sh`, with the variant `root`.
+**Test.** `commands/schema_script_validates_filtered_foreign_key.sh`, with the variant `root`.
 
 **Cost.** A later partition does not inherit the key; `verify --schema` then reports it. The comparison reads the constraints of the subscriber's partitions.

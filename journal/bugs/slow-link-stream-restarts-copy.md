@@ -10,4 +10,4 @@ Since `checkStall` watches the stream apart from a copy, the copy's progress no 
 
 **State.** Open. `max_copy_connections = 1` avoids it.
 
-**Test.** `testbed/bugs/regressions/slow_link_stream_restarts_copy.sh`.
+**Test.** `testbed/bugs/copies/slow_link_stream_restarts_copy.sh`.

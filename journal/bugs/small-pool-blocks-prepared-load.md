@@ -8,6 +8,6 @@
 
 **Fix.** If the limit of writers cannot be lowered, a further worker that finds the pool exhausted counts as refused until the session ends. Worker 0 runs its transactions.
 
-**Test.** `cutover/pool_of_six_stalls_under_prepared_load.sh`.
+**Test.** `prepared/pool_of_six_stalls_under_prepared_load.sh`.
 
 **Cost.** Each session that requests the second writer from such a pool pauses once, for the 5 s of that connection's timeout.

@@ -18,4 +18,4 @@ A root is not retired while tables of the slice are below it.
 
 **Limit.** If the publisher gives an unpublished intermediate table another bound, the subscriber cannot follow, because that bound is outside the slice.
 
-**Test.** `testbed/bugs/closing/switch_to_nested_leaves_leaves_root_stale.sh` and `testbed/compat/testdata/unpublished_ancestors.txt`.
+**Test.** `testbed/bugs/partitions/switch_to_nested_leaves_leaves_root_stale.sh` and `testbed/compat/testdata/unpublished_ancestors.txt`.

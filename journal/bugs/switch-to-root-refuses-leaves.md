@@ -17,5 +17,5 @@ Without a key it deleted equal local rows and exchanged local values (`ranges/ke
 
 **Cost.** One more scan of the table and two passes over the paused log, in that copy.
 
-**Test.** `testbed/bugs/trees/switch_to_root_refuses_replicated_leaves.sh` and `testbed/compat/testdata/released_keys.txt`. The scenario
+**Test.** `testbed/bugs/partitions/switch_to_root_refuses_replicated_leaves.sh` and `testbed/compat/testdata/released_keys.txt`. The scenario
 "partition root is switched on and off" required the stop without a local row. It now has one, and also checks that the row remains.

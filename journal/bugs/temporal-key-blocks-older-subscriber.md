@@ -8,6 +8,6 @@
 
 **Fix.** That index is created only if the columns have none.
 
-**Test.** `testbed/bugs/applications/temporal_key_blocks_older_subscriber.sh`.
+**Test.** `testbed/bugs/ddl/temporal_key_blocks_older_subscriber.sh`.
 
 **Cost.** None.

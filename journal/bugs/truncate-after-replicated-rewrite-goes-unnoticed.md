@@ -9,4 +9,4 @@ The same holds for a dropped partition. `verify` finds the rows, and `resync --t
 
 **Status.** Open.
 
-**Test.** `testbed/bugs/regressions/truncate_after_replicated_rewrite_goes_unnoticed.sh`.
+**Test.** `testbed/bugs/ddl/truncate_after_replicated_rewrite_goes_unnoticed.sh`.

@@ -11,7 +11,7 @@ A restore that loaded no row of a table, or whose statistics a crash has erased,
 
 **Rejected.** Trusting the restored `has_rows` alone. It is outdated if the stream emptied the table just before the dump, so a complete restore would stop.
 
-**Test.** `procedures/truncate_before_first_applier_goes_unnoticed.sh`, with the variants `restore` and `intact`.
+**Test.** `adoption/truncate_before_first_applier_goes_unnoticed.sh`, with the variants `restore` and `intact`.
 
 **Cost.** One check in `adopt`, and one more probe of each leaf after a parallel restore.
 

@@ -9,4 +9,4 @@ The script of `verify --schema` fails at that function or cannot create it, and 
 
 **Status.** Open.
 
-**Test.** `testbed/bugs/regressions/uncalled_overload_fails_schema_script.sh`.
+**Test.** `testbed/bugs/commands/uncalled_overload_fails_schema_script.sh`.

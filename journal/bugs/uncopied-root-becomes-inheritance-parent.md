@@ -10,4 +10,4 @@
 
 **Cost.** An empty `NAME_retired_N` remains.
 
-**Test.** `testbed/bugs/trees/switch_to_nested_root_has_failing_repair_sql.sh`.
+**Test.** `testbed/bugs/partitions/switch_to_nested_root_has_failing_repair_sql.sh`.

@@ -8,4 +8,4 @@
 
 **State.** Open. With `EXECUTE` on that function, `uninstall` refuses and names the standby.
 
-**Test.** `testbed/bugs/runbook/uninstall_hangs_without_message_privilege.sh`.
+**Test.** `testbed/bugs/commands/uninstall_hangs_without_message_privilege.sh`.

@@ -8,4 +8,4 @@
 
 **State.** Open. List the dropped subscription in the file during `uninstall`.
 
-**Test.** `testbed/bugs/runbook/uninstall_keeps_schema_after_drop.sh`.
+**Test.** `testbed/bugs/commands/uninstall_keeps_schema_after_drop.sh`.

@@ -10,4 +10,4 @@
 
 **Cost.** That refusal, also if nothing is in doubt.
 
-**Test.** `testbed/bugs/runbook/uninstall_removes_unlisted_slot_in_doubt.sh`.
+**Test.** `testbed/bugs/commands/uninstall_removes_unlisted_slot_in_doubt.sh`.

@@ -16,6 +16,6 @@ or is not prepared at its position, or if another copy is pending.
 
 **Cost.** One query of `pg_locks` for each such parent.
 
-**Test.** `removal/unrelated_prepare_keeps_retired_partition_attached.sh`. The last two scenarios of `testbed/compat/testdata/former_roots.txt` need the partition to stay attached.
+**Test.** `prepared/unrelated_prepare_keeps_retired_partition_attached.sh`. The last two scenarios of `testbed/compat/testdata/former_roots.txt` need the partition to stay attached.
 
 `VARIANT=related` of `unrelated_prepare_keeps_retired_partition_attached` shows a case that remains open.

@@ -10,7 +10,7 @@
 
 **Cost.** One schema change for each inheritance child, once after such an upgrade.
 
-**Test.** `testbed/bugs/deployment/upgraded_backlog_omits_inheritance.sh`.
+**Test.** `testbed/bugs/upgrade/upgraded_backlog_omits_inheritance.sh`.
 
 ## A child that 0.2.0 had already created
 

@@ -17,4 +17,4 @@ nodes with a key that is not ASCII are now divided. The query failed if the subs
 
 **Keys.** `verify` reported an equal row with such a key as missing and extra, and `repair` failed. The text of a key also serves as its value in lookups, and the first
 sorted form, a list of paths, was no valid input. It is now a literal of the value's own type with its members in one order, which keys and hashes share.
-The tests are `encodings/verify_reports_equal_jsonb_key.sh` and `testbed/compat/testdata/encoded_keys.txt`. Such a key is sorted twice for each row.
+The tests are `commands/verify_reports_equal_jsonb_key.sh` and `testbed/compat/testdata/encoded_keys.txt`. Such a key is sorted twice for each row.

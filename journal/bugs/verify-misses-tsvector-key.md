@@ -8,6 +8,6 @@
 
 **Fix.** Between two encodings, such a key is looked up by its text.
 
-**Test.** `switchover/verify_misses_row_with_tsvector_key.sh`.
+**Test.** `commands/verify_misses_row_with_tsvector_key.sh`.
 
 **Cost.** Each lookup in such a table scans it.

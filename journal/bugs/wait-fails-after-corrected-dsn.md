@@ -10,6 +10,6 @@
 
 **Rejected.** Letting the refusal expire on the relay, after which `status` would hide the cause.
 
-**Test.** `procedures/wait_fails_after_corrected_dsn.sh`.
+**Test.** `commands/wait_fails_after_corrected_dsn.sh`.
 
 **Cost.** `wait` and `promote` report such a loss up to 5 s later.

@@ -1,6 +1,6 @@
 # `wait` accepts a subscriber's former primary during the recovery on its successor
 
-**Finder.** A run of CI, in `testbed/bugs/known/wait_accepts_former_subscriber_primary.sh`. The script had passed on the same code.
+**Finder.** A run of CI, in `testbed/bugs/commands/wait_accepts_former_subscriber_primary.sh`. The script had passed on the same code.
 
 **Symptom.** A subscriber's standby was promoted while the former primary kept running. `wait` exited with 0 for a row that the promoted server lacked.
 

@@ -10,6 +10,6 @@
 
 **Rejected.** Outlasting every reported loss: the applier of a dropped subscription exits meanwhile, and the wait would never end.
 
-**Test.** `cutover/wait_reports_loss_after_resync_of_empty_database.sh`.
+**Test.** `commands/wait_reports_loss_after_resync_of_empty_database.sh`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It outlasts, for 5 s, every loss of an existing slot that is not stored.
 
-**Test.** `procedures/wait_reports_refusal_of_exited_applier.sh`.
+**Test.** `commands/wait_reports_refusal_of_exited_applier.sh`.
 
 **Cost.** Such a loss ends `wait` up to 5 s later.

@@ -14,4 +14,4 @@ Release 0.3.0 passed if the only grant was a column grant.
 
 **Not covered.** A column that only an expression of the key, or the key of a subpartition, uses.
 
-**Test.** `testbed/bugs/regressions/wider_partition_key_blocks_recreated_table.sh`, with the variants `table` and `root`.
+**Test.** `testbed/bugs/partitions/wider_partition_key_blocks_recreated_table.sh`, with the variants `table` and `root`.

@@ -9,4 +9,4 @@ The subscription is blocked with SQLSTATE 42P16 and no repair SQL. Renaming the 
 
 **Status.** Open.
 
-**Test.** `testbed/bugs/regressions/wider_subpartition_key_blocks_recreated_table.sh`.
+**Test.** `testbed/bugs/partitions/wider_subpartition_key_blocks_recreated_table.sh`.

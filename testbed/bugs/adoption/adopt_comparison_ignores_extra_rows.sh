@@ -5,7 +5,7 @@
 # Expected: `adopt` refuses, as it does if all actions are published (the control).
 # Actual: `adopt` and `wait` exit with 0. The INSERT is applied twice, or the DELETE never.
 # Cause: internal/cli/adopt/ownership.go, compareRows, relies on IsSkipped for such a table, but verify now compares it and ignores its extra rows.
-. "$(dirname "$0")/../operator/lib.sh"
+. "$(dirname "$0")/../lib/operator.sh"
 start_servers
 if is_control; then ACTIONS="insert, update, delete, truncate"; elif [ "${VARIANT:-}" = delete ]; then ACTIONS="insert, update, delete"; else ACTIONS=insert; fi
 query_publisher "CREATE TABLE events (id int)" "ALTER TABLE events REPLICA IDENTITY FULL" "INSERT INTO events VALUES (1)" \

@@ -5,7 +5,7 @@
 # Actual: `adopt` and `wait` exit with 0, and the UPDATE never arrives.
 # Cause: internal/cli/adopt/ownership.go, compareRows, accepts a result without differences, although verify.CompareAt compares only
 #   the existence of some rows with a pending change.
-. "$(dirname "$0")/../operator/lib.sh"
+. "$(dirname "$0")/../lib/operator.sh"
 start_servers
 query_publisher "CREATE TABLE orders (id int PRIMARY KEY, document text)" "ALTER TABLE orders ALTER document SET STORAGE EXTERNAL" \
   "INSERT INTO orders VALUES (1, repeat('a', 9000))" "CREATE PUBLICATION p FOR TABLE orders"

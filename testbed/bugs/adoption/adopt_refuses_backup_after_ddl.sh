@@ -5,7 +5,7 @@
 # Expected: adopt succeeds, and the subscriber gets the publisher's tables and rows.
 # Actual: adopt refuses, because the subscriber lacks a column or a table.
 # Cause: resolveTargets (cli/adopt/adopt.go) checks the backup against the present slice instead of that at --lsn.
-. "$(dirname "$0")/../operator/lib.sh"
+. "$(dirname "$0")/../lib/operator.sh"
 start_server publisher "$PUBLISHER_PORT"
 query_publisher "CREATE TABLE orders (id int PRIMARY KEY, weight int); CREATE TABLE payments (id int PRIMARY KEY); CREATE TABLE bills (id int PRIMARY KEY);
   INSERT INTO orders VALUES (1, 1); INSERT INTO payments VALUES (1); INSERT INTO bills VALUES (1); CREATE PUBLICATION p FOR TABLE orders, bills"

@@ -5,7 +5,7 @@
 # Expected: `adopt` neither advises nor accepts the LSN of the promotion.
 # Actual: it refuses the correct LSN because of a later TRUNCATE, advises that of the promotion, and commits are applied twice.
 # Cause: internal/cli/adopt/fork.go, wasSliceWritten, takes absent statistics for proof of no write, also after a crash.
-. "$(dirname "$0")/../operator/lib.sh"
+. "$(dirname "$0")/../lib/operator.sh"
 start_server publisher "$PUBLISHER_PORT"
 query_publisher "CREATE TABLE events (id int)" "CREATE TABLE staging (id int)" "CREATE PUBLICATION p FOR TABLE events, staging"
 write_config; start_relay

@@ -4,7 +4,7 @@
 # Expected: the table is copied, as with 0.3.0, or `adopt` refuses.
 # Actual: `adopt` exits with 0, and the subscription is blocked at once: "it is not empty on the subscriber".
 # Cause: internal/cli/adopt/adopt.go, buildHandover, records only the tables of the slice at the LSN, and no longer the present targets.
-. "$(dirname "$0")/../operator/lib.sh"
+. "$(dirname "$0")/../lib/operator.sh"
 start_server publisher "$PUBLISHER_PORT"
 query_publisher "CREATE TABLE orders (id int PRIMARY KEY)" "CREATE TABLE payments (id int PRIMARY KEY)" "INSERT INTO payments VALUES (1)" "CREATE PUBLICATION p FOR TABLE orders"
 write_config; start_relay

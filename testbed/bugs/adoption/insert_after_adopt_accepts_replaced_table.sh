@@ -5,7 +5,7 @@
 # Effect: the subscription is `streaming` and `wait` succeeds, although all earlier rows or values are missing.
 # Cause: IsTableReplaced (internal/apply/store/tables.go) and checkColumnNumbers (internal/apply/columns.go) need rows of pgfanout.replicated_columns,
 #   which `adopt` does not write and a restore invalidates. The INSERT claims the empty table, which ends the stop of check_table_files.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/adoption.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, note text)"
 query_publisher "INSERT INTO t VALUES (1, 'a'), (2, 'b')" "CREATE PUBLICATION p FOR TABLE t"

@@ -5,7 +5,7 @@
 # Expected: the table is replicated again.
 # Actual: the subscription is blocked, "it has rows that were written on the subscriber", although nobody has written there.
 # Cause: internal/apply/store/migrations/006_local_rows.sql cannot see the prepared row of owned_objects, so retirement_writers lacks its XID.
-. "$(dirname "$0")/../operator/lib.sh"
+. "$(dirname "$0")/../lib/operator.sh"
 [ -x "${PGFANOUT_0_3_0:-}" ] || fail_setup "PGFANOUT_0_3_0 must be the binary of release 0.3.0"
 CURRENT_PGFANOUT=$PGFANOUT PGFANOUT=$PGFANOUT_0_3_0
 require_subscriber() { wait_for_subscriber 20 || fail_setup "wait failed: $(print_status)"; }

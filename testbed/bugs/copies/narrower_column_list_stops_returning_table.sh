@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# Promise: C1: a table that enters the slice is copied automatically.
+# Trigger: a table leaves the publication, is updated, and returns with a column list that omits a column. CONTROL=1 has no list.
+# Expected: the copy continues, and the omitted column keeps its values, as under 0.3.0.
+# Actual: blocked until resync --table, for values "in subscriber-only columns" that the publisher has written.
+# Cause: getPairingCheckSQL (internal/apply/copier/install.go) checks every unpublished column of a retired table.
+. "$(dirname "$0")/../lib/known.sh"
+start_servers
+set_up_publisher "CREATE TABLE item (id int PRIMARY KEY, label text, cost int); CREATE TABLE other (id int)" "INSERT INTO item VALUES (1, 'a', 10)" \
+  "CREATE PUBLICATION p FOR TABLE item, other"
+start_replication
+set_up_publisher "ALTER PUBLICATION p DROP TABLE item" "UPDATE item SET label = 'b'" "ALTER PUBLICATION p ADD TABLE item $(is_control || echo '(id, label)')"
+expect_no_stop
+expect_subscriber_rows "TABLE item" "1|b|10"
+exit_with_result
