@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -33,16 +32,14 @@ type cluster struct {
 }
 
 func buildPreviousRelease(t *testing.T, commit string) string {
-	directory := t.TempDir()
-	for _, command := range []*exec.Cmd{
-		exec.Command("tar", "-xzf", "testdata/pgfanout-"+commit+".tar.gz", "-C", directory),
-		exec.Command("go", "build", "-C", directory, "-buildvcs=false", "./cmd/pgfanout"),
-	} {
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v\n%s", command, err, output)
-		}
+	command := exec.Command("../../scripts/build-release", commit)
+	var stderr strings.Builder
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, &stderr)
 	}
-	return filepath.Join(directory, "pgfanout")
+	return strings.TrimSpace(string(output))
 }
 
 func startCluster(t *testing.T, previousBinary string) *cluster {
