@@ -66,6 +66,9 @@ func (e schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, erro
 		return table.FindColumn(column.Name) == nil || e.mode != config.SchemaChangesNone && table.LacksColumn(change, column)
 	}
 	if isMissing(added) {
+		if err = target.CheckAddedValue(e.store.Conn, after.Name, added, change.AddedValue.Value); err != nil {
+			return nil, err
+		}
 		defaultText := text
 		if err = e.readCatalog(); err != nil {
 			return nil, err

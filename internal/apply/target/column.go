@@ -109,6 +109,9 @@ func (t *Table) checkValue(index int, data []byte) error {
 	for _, checked := range t.Columns[index].columnType.checkedTypes {
 		source := &t.Source.Columns[index]
 		if err := datum.VisitValues(source.Type, data, checked.OID, checked.checkValue); err != nil {
+			if errors.Is(err, errUnknownNameSize) && !t.Columns[index].isText {
+				continue // the server rejects a long name in binary format
+			}
 			return failure.FromError(err, failure.CodeUnsupportedType).WithTable(t.Source.Name).WithColumn(source.Name)
 		}
 	}

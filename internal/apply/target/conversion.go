@@ -1,9 +1,7 @@
 package target
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -91,34 +89,9 @@ func loadColumnTypes(ctx context.Context, conn *pgx.Conn, definitions []*definit
 			for _, oid := range node.PartOIDs {
 				node.parts = append(node.parts, getNode(oid))
 			}
-			node.checkValue = chooseValueCheck(node.OID, transcodedEncoding, getParameter)
+			node.checkValue = chooseValueCheck(conn, node.OID)
 			node.transcodedEncoding = transcodedEncoding
 			*nodes[node.OID] = node
-		}
-	}
-	return nil
-}
-
-// chooseValueCheck returns typeNode.checkValue for a connection with the given parameters.
-func chooseValueCheck(oid pg.OID, transcodedEncoding string, getParameter func(string) string) func(data []byte) error {
-	const maxNameSize = 63
-	encoding, serverEncoding := cmp.Or(transcodedEncoding, getParameter("client_encoding")), getParameter("server_encoding")
-	switch {
-	case oid == datum.IntervalOID:
-		var majorVersion int
-		if _, _ = fmt.Sscanf(getParameter("server_version"), "%d", &majorVersion); majorVersion < datum.FirstInfiniteIntervalVersion {
-			return datum.CheckInterval
-		}
-	case oid == datum.NameOID && encoding != "UTF8" && (serverEncoding == "UTF8" || transcodedEncoding != ""):
-		return func(data []byte) error {
-			name, err := datum.ToUTF8(encoding, data)
-			if stored, err := datum.FromUTF8(serverEncoding, name); err == nil {
-				name = string(stored)
-			}
-			if err == nil && len(name) > maxNameSize {
-				return fmt.Errorf("a value of type name has %d bytes in the subscriber's encoding: the limit is %d", len(name), maxNameSize)
-			}
-			return nil
 		}
 	}
 	return nil
