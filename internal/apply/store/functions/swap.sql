@@ -55,7 +55,9 @@ CREATE OR REPLACE FUNCTION pgfanout.describe_table(table_oid oid) RETURNS text L
     SELECT ROW(relam, reltablespace, relpersistence, relforcerowsecurity, nullif(array_remove(reloptions, 'autovacuum_enabled=false'), '{}'),
         (SELECT reloptions FROM pg_class WHERE oid = t.reltoastrelid),
         ARRAY(SELECT ROW(attnum, attname, atttypid, atttypmod, attcollation, attnotnull, attstorage, attcompression, attidentity,
-                attgenerated, attstattarget, attoptions, attacl, col_description(attrelid, attnum),
+                attgenerated, attstattarget, attacl, col_description(attrelid, attnum),
+                -- The server's internal options, such as the version pg_attver, differ in every table.
+                ARRAY(SELECT option FROM unnest(attoptions) option WHERE NOT starts_with(option, 'pg_')),
                 (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum))
             FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
         ARRAY(SELECT ROW(conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint'))
