@@ -70,6 +70,7 @@ type applier struct {
 	baselineRetryDelay time.Duration   // the last one that has elapsed
 	// needsNextRelay takes effect at the start of the next session, so that a relay receives the reports of its own refusal.
 	needsNextRelay bool
+	wasIdle        bool // the last session ended with nothing to apply
 	fillfactors    *fillfactorAdjuster
 	restarts       restartHistory
 	copy           copyAttempt
@@ -115,10 +116,12 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 func (a *applier) runSessions(ctx context.Context) error {
 	var loss lossTimer
 	var retries retryPolicy
+	var restarts restartLimiter
 	untriedRelayCount := 0 // since the last refusal of a relay
 	for {
 		start := time.Now()
 		a.subscription, _ = a.reloadSubscription()
+		a.wasIdle = false
 		err := a.runSession(ctx)
 		if ctx.Err() != nil {
 			return nil
@@ -132,8 +135,11 @@ func (a *applier) runSessions(ctx context.Context) error {
 			a.replays.recordFailure(replay, time.Now())
 			continue
 		}
-		if errors.Is(err, errRestart) {
-			continue
+		if restart, isRestart := errors.AsType[*order.Restart](err); isRestart {
+			if err = restarts.recordRestart(restart, a.progress.getAppliedLSN(), a.wasIdle, time.Now()); err == nil {
+				a.logger.Info("the session restarts", "cause", restart.Cause)
+				continue
+			}
 		}
 		if timeout, isTimeout := errors.AsType[*lockTimeoutError](err); isTimeout {
 			if timeout.duration >= stallReportDelay {

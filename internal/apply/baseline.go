@@ -88,7 +88,7 @@ func (s *session) applyBaseline(info *protocol.StreamInfo, state *order.State) e
 	case err == nil:
 		return s.control.store.RecordPublisher(ctx, info.SystemID)
 	case lacksExecutor:
-		return cmp.Or(missing.CreateExecutor(ctx, s.control.store.Conn), errRestart)
+		return cmp.Or(missing.CreateExecutor(ctx, s.control.store.Conn), order.NewRestart("%v", missing))
 	// Only the stream ends a prepared transaction, for whose locks repair SQL could wait too.
 	case sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable), isRejection(err) && s.sequencer.GetPreparedCount() > 0:
 		delay := max(2*s.baselineRetryDelay, minBaselineRetryDelay)
@@ -98,7 +98,7 @@ func (s *session) applyBaseline(info *protocol.StreamInfo, state *order.State) e
 				return err
 			}
 			s.baselineRetryDelay = delay
-			return errRestart
+			return order.NewBoundedRestart("a table of an earlier release lacks its inheritance parent")
 		})
 		return nil
 	}

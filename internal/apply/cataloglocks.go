@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 )
@@ -42,7 +43,7 @@ func (w *lockWatcher) releaseCatalogLocks() error {
 		return w.terminateBackends(ctx, nil) // fills the backend's caches
 	}
 	state.hasRolledBack = true
-	err = w.terminateWriters(errRestart)
+	err = w.terminateWriters(order.NewRestart("a prepared transaction locks a system catalog"))
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), sqlconn.ConnectTimeout)
 	defer cancel()
 	for _, holder := range holders {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
@@ -45,7 +46,7 @@ func (c *connector) openConnection() (*pgx.Conn, error) {
 	}
 	conn, err := connectWithinPool(c.ctx, c.store.Conn)
 	if failure.HasCode(err, failure.CodeConnectionPool) && c.poolLimit.lowerLimit(len(c.activity.listWriterPIDs())) {
-		return nil, errRestart
+		return nil, order.NewBoundedRestart("the connection pool has too few connections")
 	}
 	if err != nil {
 		return nil, err

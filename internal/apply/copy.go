@@ -81,7 +81,7 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	}
 	// An entry just before this one can have required another copy, which this one must not settle.
 	if settings := w.sequencer.GetSettings(); !hasSamePendingCopies(&settings, &w.settings) {
-		return errRestart
+		return order.NewRestart("an earlier entry has required another copy")
 	}
 	if err = w.runWithTimeout(func(ctx context.Context) error { return w.staged.CheckStaging(ctx, w.store.Conn) }); err != nil {
 		return err

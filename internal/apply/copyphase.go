@@ -62,7 +62,7 @@ type copyAttempt struct {
 // pauseStream performs copyPausing.
 func (a *copyAttempt) pauseStream(sequencer *order.Sequencer) error {
 	sequencer.AddPendingCopy(entry.PendingCopy{Table: a.pausingTable, Mode: entry.CopyModeHold})
-	return cmp.Or(sequencer.StoreState(), errRestart)
+	return cmp.Or(sequencer.StoreState(), order.NewRestart("the stream pauses for the copy of table %s", a.pausingTable))
 }
 
 // copyFallbacks select slower ways to apply the Copy entry, after it has failed.
@@ -83,22 +83,25 @@ func (a *copyAttempt) finishSession(err error, hasReachedCopyEntry bool) error {
 		a.wasSwitchRefused = true
 	}
 	switch {
-	case !hasReachedCopyEntry && (isLockTimeout || needsReplay || errors.Is(err, errRestart) && !errors.Is(err, errStreamHeld)):
+	case !hasReachedCopyEntry && (isLockTimeout || needsReplay || order.IsRestart(err) && !errors.Is(err, errStreamHeld)):
 		// A new snapshot would move the Copy entry to the end of the backlog, which can have further restarts.
 	case isLockTimeout && a.settings.IsHeld(): // no other table could stream before the next attempt
-	case errors.Is(err, copier.ErrStagingLost) || protocol.HasCode(err, protocol.CodeCopyOutdated):
+	case errors.Is(err, copier.ErrStagingLost):
 		a.phase = copyRepairing
-		return errRestart
+		return order.NewRestart("%v", err)
+	case protocol.HasCode(err, protocol.CodeCopyOutdated): // copier.Load counts these restarts
+		a.phase = copyRepairing
+		return order.NewBoundedRestart("%v", err)
 	case failure.HasCode(err, failure.CodeCopyWaiting):
 		a.phase = copyRefreshing
 		a.swapTimeoutCount++
-		return errRestart
+		return order.NewBoundedRestart("%v", err)
 	case isStop && stop.isCopy && a.addFallbacks(err):
-		return errRestart
+		return order.NewBoundedRestart("%v", err)
 	case isStop && stop.isCopy && !a.wasReloaded:
 		a.phase = copyReloading
 		a.wasReloaded = true
-		return errRestart
+		return order.NewBoundedRestart("%v", err)
 	case isRejection(err) || errors.Is(err, errStreamHeld):
 		a.phase = copyReloading
 	default:

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/protocol"
 )
 
@@ -14,10 +15,10 @@ func TestRestartBeforeTheCopyEntryKeepsTheSnapshot(t *testing.T) {
 		hasReachedCopyEntry bool
 		expected            copyPhase
 	}{
-		"restart":                        {errRestart, false, copySwitching},
+		"restart":                        {order.NewRestart("test"), false, copySwitching},
 		"failed batch":                   {&replayError{cause: io.EOF}, false, copySwitching},
 		"lock timeout":                   {&lockTimeoutError{}, false, copySwitching},
-		"restart at the Copy entry":      {errRestart, true, copyRefreshing},
+		"restart at the Copy entry":      {order.NewRestart("test"), true, copyRefreshing},
 		"lock timeout of the Copy entry": {&lockTimeoutError{}, true, copyRefreshing},
 		"failed connection":              {io.EOF, false, copyRefreshing},
 		"held stream":                    {errStreamHeld, false, copyReloading},

@@ -84,7 +84,7 @@ func describeLockConflict(w *entryWriter, err error, blockingLSN pg.LSN) *stopEr
 
 func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 	if missing, isMissing := errors.AsType[*target.MissingExecutorError](err); isMissing {
-		return cmp.Or(w.tables.runWithTimeout(func(ctx context.Context) error { return missing.CreateExecutor(ctx, w.tables.store.Conn) }), errRestart)
+		return cmp.Or(w.tables.runWithTimeout(func(ctx context.Context) error { return missing.CreateExecutor(ctx, w.tables.store.Conn) }), order.NewRestart("%v", missing))
 	}
 	header := w.header
 	statement, _ := w.findStatement(err)
@@ -105,7 +105,7 @@ func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 		return &replayError{startLSN: header.LSN, endLSN: header.EndLSN, cause: err}
 	}
 	if target.IsOutdatedModel(err) {
-		return errRestart
+		return order.NewRestart("%s", describeCause(err))
 	}
 	stop := newStopError(header, w.describeStatement(err), w.addRemedy(err))
 	if classifyError(err) == protocol.StateConflict && w.copy.hasEntryFailed && statement.Table != nil && slices.Contains(w.copy.intersectedTables, statement.Table.Source.OID) {

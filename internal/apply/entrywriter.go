@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"fmt"
 	"log/slog"
 
 	"pgfanout/internal/apply/order"
@@ -104,7 +103,7 @@ func (w *entryWriter) applyTruncate(message entry.Message) error {
 	return err
 }
 
-var errStreamHeld = fmt.Errorf("an entry requires a copy, so %w", errRestart)
+var errStreamHeld = order.NewRestart("an entry requires a copy")
 
 // recordPendingCopy records that the current entry requires a copy. If the stream must be held, it stores
 // that with the position before the entry, and returns errStreamHeld.

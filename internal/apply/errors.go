@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/codec"
@@ -25,7 +24,6 @@ var (
 	// ErrSuperseded reports that another applier has started for the subscription.
 	ErrSuperseded = store.ErrSuperseded
 
-	errRestart = order.ErrRestart
 	// errExternallyCommitted is the conflict at a PREPARE whose rows the subscriber already has.
 	errExternallyCommitted = &stopError{state: protocol.StateConflict, text: "it was committed manually on the subscriber; " +
 		"skip it, and then resync its tables if the publisher rolls it back or they were copied in the meantime"}

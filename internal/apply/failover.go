@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -226,7 +227,7 @@ func requestPrimary(ctx context.Context, client *protocol.Client, request protoc
 	return client.RecordPrimary(httptrace.WithClientTrace(ctx, trace), request)
 }
 
-// watchPromotions returns errRestart once another host of the subscriber has been promoted, or nil when
+// watchPromotions returns a restart once another host of the subscriber has been promoted, or nil when
 // ctx is done. The former primary may still accept the session's writes.
 func (t *subscriberTimeline) watchPromotions(ctx context.Context, progress *statusTracker) error {
 	for t.latest.Timeline != 0 && task.Sleep(ctx, promotionCheckInterval) == nil {
@@ -234,13 +235,13 @@ func (t *subscriberTimeline) watchPromotions(ctx context.Context, progress *stat
 		// The request also informs a relay that was down or has lost its disk.
 		stored, relayErr := t.recordPrimary(ctx, t.latest, "")
 		if stored.Supersedes(t.latest) {
-			return errRestart
+			return order.NewRestart("a relay reports another primary of the subscriber")
 		}
 		conn, err := connectSubscriber(ctx, t.subscription)
 		if err == nil {
 			sqlconn.Close(conn)
 			if sqlconn.GetTimeline(conn) > t.latest.Timeline {
-				return errRestart
+				return order.NewRestart("another host of the subscriber has been promoted")
 			}
 		}
 		// After err no other primary is reachable, and the session's own connections detect a failure of its host.

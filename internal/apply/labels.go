@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -65,7 +66,7 @@ func (e typeEditor) requireLabelOrder() error {
 			pg.QuoteLiteral(ddl.FormatSuffixedName(label.Name, "dropped", label.OID))))
 }
 
-// commitLabel rolls back the entry and returns errRestart if an earlier transaction of a Copy entry has created the
+// commitLabel rolls back the entry and returns a restart if an earlier transaction of a Copy entry has created the
 // type, or has locked it by renaming a label.
 func (e typeEditor) commitLabel(label ddl.MissingLabel) error {
 	var addition ddl.Statement
@@ -98,7 +99,7 @@ func (e typeEditor) commitLabel(label ddl.MissingLabel) error {
 	for _, statement := range statements {
 		script += statement.SQL + ";"
 	}
-	return cmp.Or(describeRefusal(e.commitSQL(script), statements), errRestart)
+	return cmp.Or(describeRefusal(e.commitSQL(script), statements), order.NewRestart("enum labels have been committed ahead of their entry: %s", script))
 }
 
 // commitSQL runs statements in a transaction of their own.

@@ -106,7 +106,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		// A copy would start over, so the restart waits for its end, as for that of a transaction that it has interrupted.
 		if lsn := m.progress.getAppliedLSN(); hasChanged && !m.progress.isCopying() && (lsn != m.restarts.outdatedLSN || m.activity.awaitCount.Load() == 0) {
 			m.restarts.outdatedLSN = lsn
-			return errRestart
+			return order.NewRestart("the definition of a table has changed on the subscriber")
 		}
 		if err := m.activity.checkXminAge(ctx, m.conn); err != nil {
 			return err

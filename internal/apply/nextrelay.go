@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/protocol/credential"
@@ -72,7 +73,7 @@ func (s *session) continueStream(cause error) (*protocol.Stream, error) {
 	}
 	s.hasRelayFailed.Store(false)
 	if err != nil {
-		return nil, errRestart
+		return nil, order.NewRestart("the next relay requests a rewind")
 	}
 	if err = s.sequencer.AcceptContinuation(stream.Info.ResolvedLSNs); err != nil {
 		return nil, err

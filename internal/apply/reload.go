@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/config"
 )
 
@@ -30,7 +31,7 @@ func (a *applier) reloadSubscription() (next *config.Subscription, hasChangedRet
 // requireCurrentSettings precedes an entry that can delete the subscriber's data. The next session reloads the settings.
 func (a *applier) requireCurrentSettings() error {
 	if _, hasChangedRetention := a.reloadSubscription(); hasChangedRetention {
-		return errRestart
+		return order.NewRestart("removed_partitions or schema_changes has changed")
 	}
 	return nil
 }

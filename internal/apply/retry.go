@@ -3,6 +3,9 @@ package apply
 import (
 	"time"
 
+	"pgfanout/internal/apply/order"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
@@ -85,3 +88,30 @@ func (r *retryPolicy) getRecurrenceDeadline() time.Time {
 }
 
 func (r *retryPolicy) getSessionDuration() time.Duration { return r.last.endTime.Sub(r.last.startTime) }
+
+// restartLimiter detects restarts that recur without progress.
+type restartLimiter struct {
+	position      pg.LSN // the applied position at the counted restarts
+	firstTime     time.Time
+	countsByCause map[string]int
+	loopError     error // stays the same while several causes alternate
+}
+
+// recordRestart returns the error to report instead of restarting at once, or nil. wasIdle reports that the
+// session has applied all entries.
+func (l *restartLimiter) recordRestart(restart *order.Restart, position pg.LSN, wasIdle bool, now time.Time) error {
+	if wasIdle || position != l.position || l.countsByCause == nil {
+		*l = restartLimiter{position: position, firstTime: now, countsByCause: map[string]int{}}
+	}
+	if restart.IsBounded {
+		return nil
+	}
+	l.countsByCause[restart.Cause]++
+	if l.countsByCause[restart.Cause] < loopLength || now.Sub(l.firstTime) < minLoopDuration {
+		return nil
+	}
+	if l.loopError == nil {
+		l.loopError = failure.New(failure.CodeRepeatedError, "every attempt to continue after LSN %s restarts: %s", position, restart.Cause)
+	}
+	return l.loopError
+}

@@ -1,9 +1,13 @@
 package apply
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"pgfanout/internal/apply/order"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 )
 
@@ -49,5 +53,33 @@ func TestFirstDisconnectionHasNoDelay(t *testing.T) {
 	policy.recordFailure(failedSession{state: protocol.StateDisconnected, hadStream: true, hasAdvanced: true, startTime: now.Add(-time.Minute), endTime: now})
 	if actual := policy.getDelay(); actual != 0 {
 		t.Errorf("delay: expected 0, actual %s", actual)
+	}
+}
+
+func TestRestartIsReportedOnlyIfItRecursWithoutProgress(t *testing.T) {
+	const restartCount = 20
+	for name, test := range map[string]struct {
+		interval           time.Duration
+		causeCount         int
+		positionStep       pg.LSN
+		wasIdle, isBounded bool
+		expectedIndex      int // of the first restart that is reported, or restartCount
+	}{
+		"short sessions":     {interval: time.Second, causeCount: 1, expectedIndex: 5},
+		"long sessions":      {interval: time.Minute, causeCount: 1, expectedIndex: 2},
+		"alternating causes": {interval: time.Minute, causeCount: 2, expectedIndex: 4},
+		"distinct causes":    {interval: time.Minute, causeCount: restartCount, expectedIndex: restartCount},
+		"advancing position": {interval: time.Minute, causeCount: 1, positionStep: 8, expectedIndex: restartCount},
+		"idle publisher":     {interval: time.Minute, causeCount: 1, wasIdle: true, expectedIndex: restartCount},
+		"bounded restarts":   {interval: time.Minute, causeCount: 1, isBounded: true, expectedIndex: restartCount},
+	} {
+		var limiter restartLimiter
+		for index := range restartCount {
+			restart := &order.Restart{Cause: fmt.Sprint("cause ", index%test.causeCount), IsBounded: test.isBounded}
+			err := limiter.recordRestart(restart, pg.LSN(index)*test.positionStep, test.wasIdle, time.Unix(0, 0).Add(time.Duration(index)*test.interval))
+			if (err != nil) != (index >= test.expectedIndex) || err != nil && !strings.Contains(err.Error(), "cause 0") {
+				t.Errorf("%s: restart %d returned %v, expected a report of cause 0 from restart %d", name, index, err, test.expectedIndex)
+			}
+		}
 	}
 }

@@ -61,6 +61,7 @@ func (a *applier) runSession(ctx context.Context) error {
 	// The first error is the cause; the others result from the cancellation.
 	group.cancel(s.recoverAndApply(conn))
 	group.tasks.Wait()
+	a.wasIdle = s.sequencer != nil && s.sequencer.IsIdleAt(a.progress.getAppliedLSN()) && !a.progress.isCopying()
 	if ctx.Err() != nil && s.sequencer != nil && !errors.Is(context.Cause(ctx), ErrSuperseded) && !a.progress.isCopying() {
 		if err = a.files.runFinalCheck(ctx, control.store); err != nil {
 			a.logger.Debug("the final check of the tables failed", "error", err)
@@ -74,14 +75,14 @@ func (a *applier) runSession(ctx context.Context) error {
 	err = s.recordStop(context.Cause(group.ctx))
 	// resync ends the session's connections before it replaces the slot, so the refused state may no longer exist.
 	if classifyError(err) == protocol.StateLost && control.runWithTimeout(conn.Ping) != nil {
-		err = errRestart
+		err = order.NewRestart("the control connection has ended while the slot was reported as lost")
 	}
 	// A small pool has no connections for a copy beside the stream.
 	if settings := &s.attempt.settings; failure.HasCode(err, failure.CodeConnectionPool) && settings.NeedsCopy() && !settings.IsHeld() && s.sequencer != nil {
 		a.copy.phase = copyPausing
 		a.copy.pausingTable = settings.CopyTables[0].Table
 		if s.attempt.phase != copyPausing {
-			return errRestart
+			return order.NewRestart("the connection pool is too small for a copy beside the stream")
 		}
 	}
 	if s.attempt.phase == copySwitching {
@@ -225,7 +226,7 @@ func (s *session) openStream(state *order.State, tablePositions []protocol.Table
 		if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && refusal.Code == protocol.CodeRewind {
 			err = s.sequencer.RewindPosition(refusal.LSN)
 		}
-		s.hasRelayFailed.Store(!errors.Is(err, errRestart))
+		s.hasRelayFailed.Store(!order.IsRestart(err))
 		return nil, err
 	}
 	// An applier that the relays refuse must not supersede another.
@@ -368,7 +369,7 @@ func (s *session) startMonitor(connector *connector, tables *tableCache) func(*o
 // prepared ahead of it are rolled back; since one of them may be the cause, it is then tried again.
 func (s *session) recordStop(cause error) error {
 	if store.IsReplaced(cause) {
-		return errRestart
+		return order.NewRestart("pgfanout.positions has been restored or rewritten")
 	}
 	stop, isStop := errors.AsType[*stopError](cause)
 	if isStop && stop.isCopy {
@@ -382,14 +383,14 @@ func (s *session) recordStop(cause error) error {
 		s.sequencer.MarkAllContended()
 	}
 	if s.sequencer.ShouldRetryStop() {
-		return errRestart
+		return order.NewRestart("the transactions that were prepared ahead of LSN %s may have caused its error: %s", stop.lsn, stop.text)
 	}
 	stopped := order.EntryID{LSN: stop.lsn, Time: stop.entryTime}
 	err := s.control.runWithTimeout(func(ctx context.Context) error {
 		return s.control.store.SetStop(ctx, stopped, toUTF8(s.encoding, stop.text))
 	})
 	if err == nil && stop.isPrepare && s.sequencer.IsNewStop(stop.lsn) && s.isRolledBack(stopped) {
-		return errRestart
+		return order.NewRestart("the failing PREPARE at LSN %s has been rolled back on the publisher", stop.lsn)
 	}
 	return cmp.Or(err, cause)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 )
@@ -28,7 +29,7 @@ func (w *entryWriter) markCreationShared(blockingLSNs []pg.LSN) bool {
 	return true
 }
 
-// commitSharedCreation returns errRestart if it has created the object of statement outside the entry.
+// commitSharedCreation returns a restart if it has created the object of statement outside the entry.
 func (e *ddlRunner) commitSharedCreation(statement ddl.Statement) error {
 	shared := e.schema.sharedCreation
 	if statement.CreationSQL != shared.sql || !slices.Contains(shared.blockingLSNs, e.header.LSN) {
@@ -38,5 +39,5 @@ func (e *ddlRunner) commitSharedCreation(statement ddl.Statement) error {
 	if err := (typeEditor{e}).commitSQL(shared.sql); err != nil && !isRefusal(err) { // it may depend on the entry's earlier statements
 		return err
 	}
-	return errRestart
+	return order.NewRestart("an object that prepared transactions share has been created: %s", shared.sql)
 }

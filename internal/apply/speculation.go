@@ -3,7 +3,6 @@ package apply
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"hash/maphash"
 	"log/slog"
 	"slices"
@@ -132,9 +131,9 @@ func (s *speculator) takeSpeculation(next order.Entry) *speculation {
 }
 
 var (
-	errSpeculationSilent   = fmt.Errorf("the connection that has written rows ahead of their commit does not answer, so %w", errRestart)
-	errWrongSpeculation    = fmt.Errorf("the rows that were written ahead of a commit differ from those of its entry, so %w", errRestart)
-	errSpeculationUnusable = fmt.Errorf("a transaction that started ahead of its position cannot run DDL, TRUNCATE, triggers or defaults, so %w", errRestart)
+	errSpeculationSilent   = order.NewRestart("the connection that has written rows ahead of their commit does not answer")
+	errWrongSpeculation    = order.NewRestart("the rows that were written ahead of a commit differ from those of its entry")
+	errSpeculationUnusable = order.NewRestart("a transaction that started ahead of its position cannot run DDL, TRUNCATE, triggers or defaults")
 )
 
 // runsSubscriberCode reports whether an operation can observe the start time or the XID of its transaction, which

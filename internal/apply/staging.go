@@ -89,14 +89,14 @@ func (s *stagingLoader) StartWait(writer *target.Writer) func() {
 	}
 }
 
-// stageTables stores its result in attempt, and returns errRestart.
+// stageTables stores its result in attempt, and returns a restart.
 func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 	conn, err := s.joinSession(stagingSettings)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		_, err = s.openWriter() // names the remedy
 	}
 	if conn == nil {
-		return cmp.Or(err, errRestart)
+		return cmp.Or(err, order.NewRestart("staging has no connection"))
 	}
 	defer sqlconn.Close(conn)
 	// A pool may have no more connections than the least number of writers, so conn counts as one.
@@ -133,18 +133,16 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		s.logger.Warn("the stream pauses for a copy that DDL keeps restarting", "table", pause.Table)
 		attempt.phase = copyPausing
 		attempt.pausingTable = pause.Table
-		return errRestart
+		return order.NewRestart("the stream pauses for the copy of table %s", pause.Table)
 	}
 	if len(s.activity.lockCancellation.listBlockers(err)) == 0 {
 		attempt.lockConflictCount = 0
 	} else if attempt.lockConflictCount++; attempt.lockConflictCount <= maxStagingConflictCount {
-		s.logger.Info("staging restarts because a prepared transaction locks its table")
-		return errRestart
+		return order.NewBoundedRestart("a prepared transaction locks a staged table")
 	}
 	if isMalformedValue(err) && attempt.malformedValueCount < maxMalformedValueCount {
 		attempt.malformedValueCount++
-		s.logger.Info("staging restarts because the fields of a type may have changed")
-		return errRestart
+		return order.NewBoundedRestart("the fields of a copied type may have changed")
 	}
 	if _, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal && isRejection(err) {
 		subject := ""
@@ -161,7 +159,7 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 	attempt.staged = staged
 	attempt.malformedValueCount = 0
 	s.progress.hasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
-	return errRestart
+	return order.NewBoundedRestart("the rows of a copy are staged")
 }
 
 // dropStaging removes the staging tables of a copy that has committed. If an event trigger or a lock prevents
@@ -194,7 +192,7 @@ func (s *stagingLoader) awaitPendingChange() error {
 			return nil
 		}
 		if applied := s.progress.getSettings(); !hasSamePendingCopies(&applied, &s.settings) {
-			return errRestart
+			return order.NewRestart("the pending copies have changed")
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
@@ -208,7 +209,7 @@ func (t *tableCache) requireCurrentModels(oids map[pg.OID]bool) error {
 	return t.runWithTimeout(func(ctx context.Context) error {
 		hasChanged, err := t.markOutdatedTables(ctx, t.store.Conn, checked)
 		if hasChanged {
-			return errRestart
+			return order.NewRestart("the definition of a written table has changed on the subscriber")
 		}
 		return err
 	})

@@ -26,7 +26,7 @@ func (s *Sequencer) applyAlone() error {
 		return err
 	}
 	if s.header == s.memory.ddl {
-		return ErrRestart
+		return NewRestart("the DDL at LSN %s has been applied ahead of prepared transactions", s.header.LSN)
 	}
 	return nil
 }

@@ -2,11 +2,11 @@ package order
 
 import "pgfanout/internal/base/pg"
 
-// ReplaceAnchor stores the record that a relay has found for an anchor without one, and returns ErrRestart. It must precede Start.
+// ReplaceAnchor stores the record that a relay has found for an anchor without one, and returns a Restart. It must precede Start.
 func (s *Sequencer) ReplaceAnchor(anchor pg.Anchor) error {
 	s.position.Anchor = anchor
 	if err := s.StoreState(); err != nil {
 		return err
 	}
-	return ErrRestart
+	return NewRestart("a relay has found the record of the anchor")
 }

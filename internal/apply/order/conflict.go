@@ -71,12 +71,12 @@ func (s *Sequencer) isDue(prepareLSN pg.LSN) bool {
 	return prepareLSN == s.memory.dueVerdict.PrepareLSN
 }
 
-// requireExpectedEntry returns ErrRestart if the session was arranged for DDL or a due verdict, but the current entry,
+// requireExpectedEntry returns a Restart if the session was arranged for DDL or a due verdict, but the current entry,
 // which is new, comes first. A crash has then moved the position back, or a failover has erased the expected entry.
 func (s *Sequencer) requireExpectedEntry() error {
 	if m := s.memory; s.precedesEntry(&m.ddl) || s.precedesEntry(&m.dueVerdict) {
 		m.discardExpectedEntries()
-		return ErrRestart
+		return NewRestart("the entry at LSN %s precedes the expected entry", s.header.LSN)
 	}
 	return nil
 }
@@ -91,7 +91,7 @@ func (s *Sequencer) precedesEntry(expected *entry.Header) bool {
 	return expected.EndLSN > s.position.LSN && s.header != *expected && (s.header.Kind != entry.Heartbeat || s.header.EndLSN > expected.LSN)
 }
 
-// resolveConflict returns ErrRestart if the next session can avoid the current entry's conflict, or else its cause.
+// resolveConflict returns a Restart if the next session can avoid the current entry's conflict, or else its cause.
 func (s *Sequencer) resolveConflict(conflict *LockConflict) error {
 	m := s.memory
 	switch {
@@ -110,7 +110,7 @@ func (s *Sequencer) resolveConflict(conflict *LockConflict) error {
 	case s.header.Kind == entry.Copy || !s.addContended(conflict.BlockingLSNs):
 		return conflict.Cause
 	}
-	return ErrRestart
+	return NewRestart("the entry at LSN %s waits for locks of the prepared transactions at LSNs %v", s.header.LSN, conflict.BlockingLSNs)
 }
 
 func (s *Sequencer) withholdPrepares(ddl entry.Header, blockingLSNs []pg.LSN) {
@@ -172,16 +172,16 @@ func (s *Sequencer) deferContended() error {
 	return s.rollBackPrepares(s.resolvedLSNs, preempted)
 }
 
-// requestDuePrepare returns ErrRestart once the current verdict is at the position.
+// requestDuePrepare returns a Restart once the current verdict is at the position.
 func (s *Sequencer) requestDuePrepare() error {
 	if err := s.drainBatches(); err != nil {
 		return err
 	}
 	s.memory.dueVerdict = s.header
-	return ErrRestart
+	return NewRestart("the transaction at LSN %s must be prepared before its verdict", s.header.PrepareLSN)
 }
 
-// requireLockedParents returns ErrRestart if the transaction of the current CommitPrepared entry must be prepared
+// requireLockedParents returns a Restart if the transaction of the current CommitPrepared entry must be prepared
 // again, with the locks that it did not take while it was in doubt.
 func (s *Sequencer) requireLockedParents() error {
 	lsn := s.header.PrepareLSN
@@ -194,7 +194,7 @@ func (s *Sequencer) requireLockedParents() error {
 		}
 		s.memory.dueVerdict = s.header
 		s.memory.blockingLSNs = []pg.LSN{lsn}
-		return ErrRestart
+		return NewRestart("the transaction at LSN %s must be prepared again with the locks of its parent rows", lsn)
 	})
 }
 

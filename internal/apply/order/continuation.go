@@ -26,10 +26,10 @@ func (s *Sequencer) listAssumedResolved() []pg.LSN {
 }
 
 // AcceptContinuation must precede a further Run. resolvedLSNs is the new relay's Session.ResolvedLSNs. It returns
-// ErrRestart if that relay lacks a verdict, since a failover may have left the transaction in doubt.
+// a Restart if that relay lacks a verdict, since a failover may have left the transaction in doubt.
 func (s *Sequencer) AcceptContinuation(resolvedLSNs []pg.LSN) error {
 	if !slices.Equal(resolvedLSNs, s.listAssumedResolved()) {
-		return ErrRestart
+		return NewRestart("the next relay lacks a verdict that the previous relay had")
 	}
 	s.session.ResolvedLSNs = resolvedLSNs
 	return nil

@@ -96,8 +96,6 @@ type Entry struct {
 }
 
 var (
-	// ErrRestart ends a session that a new one can replace at once.
-	ErrRestart = errors.New("the session must restart")
 	// ErrExternallyCommitted is the conflict at a PREPARE whose rows the subscriber already has.
 	ErrExternallyCommitted = errors.New("the transaction was committed manually on the subscriber")
 )

@@ -32,7 +32,7 @@ func (s *Sequencer) deferUntilVerdict(required *VerdictRequired) error {
 			return err
 		}
 	}
-	return ErrRestart
+	return NewRestart("the PREPARE at LSN %s is deferred until its verdict", lsn)
 }
 
 // IsCommitDue reports whether the commit of a prepared transaction is the next entry.

@@ -101,7 +101,7 @@ func (s *Sequencer) repeatCopies(t *transaction) error {
 	if err := s.StoreState(); err != nil {
 		return err
 	}
-	return ErrRestart
+	return NewRestart("the verdict at LSN %s requires a copy", s.header.LSN)
 }
 
 // loadManualCommits finds those of lsns, or of all transactions if that is nil, that an operator has committed.

@@ -210,7 +210,7 @@ func (s *Sequencer) GetRequest() Request {
 }
 
 // RewindPosition moves the position back over heartbeats of a history that a failover has erased, and returns
-// ErrRestart. It must precede Start.
+// a Restart. It must precede Start.
 func (s *Sequencer) RewindPosition(lsn pg.LSN) error {
 	anchor := s.position.GetAnchor()
 	if lsn < anchor.LSN || lsn >= s.position.LSN {
@@ -225,5 +225,5 @@ func (s *Sequencer) RewindPosition(lsn pg.LSN) error {
 	if err := s.StoreState(); err != nil {
 		return err
 	}
-	return ErrRestart
+	return NewRestart("the position has moved back to LSN %s after a failover", lsn)
 }

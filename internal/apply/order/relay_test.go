@@ -119,7 +119,7 @@ func (s *modelStream) receiveBuffer() error {
 	}
 	switch {
 	case s.isHeld && s.position == 0:
-		return ErrRestart
+		return NewRestart("simulated")
 	case s.isHeld:
 		s.buffer = entry.AppendEnd(entry.AppendBegin(nil, &entry.Header{Kind: entry.Copy, Timeline: 1, LSN: s.log.endLSN, EndLSN: s.log.endLSN}))
 		s.position = 0

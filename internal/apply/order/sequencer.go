@@ -113,7 +113,7 @@ func (s *Sequencer) Start(session Session) error {
 	isReleased := func(lsn pg.LSN) bool { return lsn < session.ReleasedLSN }
 	if lsns := slices.DeleteFunc(s.listUnproven(), isReleased); len(lsns) > 0 && !s.options.IsPromoted {
 		s.memory.blockingLSNs = lsns
-		return ErrRestart
+		return NewRestart("the transactions at LSNs %v must be prepared again", lsns)
 	}
 	return s.deferContended()
 }

@@ -205,7 +205,7 @@ func (s *simulation) continueStream(writer *modelWriter) error {
 	}
 	state := s.sequencer.GetState()
 	if state.Position.LSN > s.log.endLSN {
-		return ErrRestart
+		return NewRestart("simulated")
 	}
 	stream, err := s.openStream(state, request)
 	if err != nil {
@@ -271,7 +271,7 @@ func (s *simulation) handleSessionEnd(cause error) error {
 		return newViolation("P1", "the stream has ended at position %d", s.subscriber.position)
 	case errors.Is(cause, errEndOfStream):
 		return cmp.Or(s.subscriber.checkPrepared(s.subscriber.position), errFinished)
-	case !isStop && !errors.Is(cause, ErrRestart) && !errors.Is(cause, errInjected) && !s.hasSentDuplicate:
+	case !isStop && !IsRestart(cause) && !errors.Is(cause, errInjected) && !s.hasSentDuplicate:
 		return newViolation("false conflict", "the session failed: %v", cause)
 	}
 	if errors.Is(cause, errInjected) || s.takeFault(20) {

@@ -158,7 +158,7 @@ func (w *modelWriter) WriteChanges(current Entry) error {
 		if err := w.sequencer.StoreState(); err != nil {
 			return err
 		}
-		return ErrRestart
+		return NewRestart("simulated")
 	}
 	return w.writeAlone(header, w.log.getEntry(header.LSN).ddlLocks, true)
 }
