@@ -199,11 +199,11 @@ func (p *promotion) waitForLatestRelay(ctx context.Context) (relays *relayset.Se
 	return relays, latest, err
 }
 
-// checkWriters refuses unless the publisher has stopped writing the slice. It is the last check, so that it covers
-// the time of all others.
+// checkWriters refuses unless the publisher has stopped writing the slice. It is the last check before the write fence, so that
+// it covers the time of all others.
 func (p *promotion) checkWriters(ctx context.Context, released *release) error {
 	if p.publisher != nil {
-		if err := p.waitForQuietPeriod(ctx, released.State, 0); err != nil {
+		if err := p.waitForQuietPeriod(ctx, released.State); err != nil {
 			return err
 		}
 		if err := p.checkOpenTransactions(ctx); err != nil {

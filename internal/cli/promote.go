@@ -25,17 +25,17 @@ import (
 // maxListedDifferenceCount limits the differences that a refusal names.
 const maxListedDifferenceCount = 20
 
-// promotion is one run of `pgfanout promote`. cutover.go has its checks of the rows.
+// promotion is one run of `pgfanout promote`. cutover.go has its checks of the rows, and promotefence.go its write fence.
 type promotion struct {
 	console
 	timeout                 time.Duration
 	isForced, ignoresSchema bool
+	printsFence             bool
 	subscription            *config.Subscription
 	collector               *status.Collector
 
 	publisher         *published.Publisher // nil if it is unreachable
 	hasIgnoredProblem bool
-	quietPeriod       time.Duration     // 0 until it is computed
 	sequenceValues    map[pg.OID]*int64 // see schemadiff.Result
 }
 
@@ -51,8 +51,9 @@ publisher is unreachable, it waits for the last commit that a relay has. It refu
 continues, while rows are missing, the publisher still writes the slice, a prepared transaction is in doubt,
 or verify --schema finds a difference that affects writes.
 
-The writers count as stopped after 3 s without a commit, or after up to 30 s if they have recently paused
-for longer. promote does not keep them from committing afterwards.`,
+After 3 s without a commit, promote creates a write fence on the publisher: triggers that reject every
+later write of the slice. If the publisher's role does not own the tables, a superuser must run the SQL
+of --print-fence first. resync --force and uninstall remove the fence.`,
 		Example: "  pgfanout verify analytics --schema\n  pgfanout promote analytics",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runOnSubscriber(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) (err error) {
@@ -63,21 +64,25 @@ for longer. promote does not keep them from committing afterwards.`,
 				return err
 			}
 			defer p.collector.Relays.Close()
+			defer func() {
+				if p.publisher != nil {
+					p.publisher.Close(ctx)
+				}
+			}()
+			if p.printsFence {
+				return p.printWriteFence(ctx)
+			}
 			return p.promoteSubscriber(ctx)
 		}),
 	}
-	command.Flags().DurationVar(&p.timeout, "timeout", time.Minute, "the limit for the wait until the subscriber has the last commit")
+	command.Flags().DurationVar(&p.timeout, "timeout", time.Minute, "the limit for each wait: for the last commit, for open writers, and for the locks of the write fence")
 	command.Flags().BoolVar(&p.ignoresSchema, "ignore-schema", false, "continue although the schema differs or a sequence cannot be advanced")
-	command.Flags().BoolVar(&p.isForced, "force", false, "as --ignore-schema; also continue without the missing rows, and roll back the transactions in doubt")
+	command.Flags().BoolVar(&p.isForced, "force", false, "as --ignore-schema; also continue without the missing rows, roll back the transactions in doubt, and create no write fence")
+	command.Flags().BoolVar(&p.printsFence, "print-fence", false, "only print the SQL that creates the write fence on the publisher")
 	return command
 }
 
 func (p *promotion) promoteSubscriber(ctx context.Context) error {
-	defer func() {
-		if p.publisher != nil {
-			p.publisher.Close(ctx)
-		}
-	}()
 	_, err := apply.ReadProgress(ctx, p.subscription)
 	wasPromoted := failure.HasCode(err, failure.CodePromoted) // by a run that may have been interrupted
 	if !wasPromoted {
@@ -87,7 +92,7 @@ func (p *promotion) promoteSubscriber(ctx context.Context) error {
 		if err := p.tolerateIf(p.isForced, p.waitForLastCommit(ctx)); err != nil {
 			return err
 		}
-		if err := p.waitBeforeFence(ctx); err != nil {
+		if err := p.waitWhileStreaming(ctx); err != nil {
 			return err
 		}
 	}
@@ -114,9 +119,11 @@ func (p *promotion) promoteSubscriber(ctx context.Context) error {
 	case p.hasIgnoredProblem:
 		p.printf("promoted %s at %s despite the warnings above\n", p.subscription.Name, lsn)
 	case p.publisher == nil:
-		p.printf("promoted %s at %s; its defaults, sequences and constraints could not be compared with the publisher's\n", p.subscription.Name, lsn)
+		p.printf("promoted %s at %s; its defaults, sequences and constraints could not be compared with the publisher's, and the publisher has no write fence\n", p.subscription.Name, lsn)
+	case p.isForced:
+		p.printf("promoted %s at %s; it is ready for writes, but --force has created no write fence, and no later commit of the publisher arrives\n", p.subscription.Name, lsn)
 	default:
-		p.printf("promoted %s at %s; it is ready for writes, and receives no later commit of the publisher\n", p.subscription.Name, lsn)
+		p.printf("promoted %s at %s; it is ready for writes, and the publisher rejects writes of its slice\n", p.subscription.Name, lsn)
 	}
 	return nil
 }
@@ -147,6 +154,11 @@ func (p *promotion) prepareSubscriber(ctx context.Context, released *release) er
 	}
 	if err := p.tolerateIf(p.isForced, p.checkWriters(ctx, released)); err != nil {
 		return err
+	}
+	if p.publisher != nil && !p.isForced {
+		if err := p.fencePublisher(ctx, released.State); err != nil {
+			return err
+		}
 	}
 	return released.Store.SetPromoted(ctx, released.State.Position.LSN)
 }

@@ -38,7 +38,7 @@ pgfanout wait awaits it.`,
 		}),
 	}
 	command.Flags().StringArrayVar(&tables, "table", nil, "copy only `SCHEMA.TABLE`; may be repeated")
-	command.Flags().BoolVar(&isForced, "force", false, "also overwrite a promoted subscriber, which erases the writes since its promotion")
+	command.Flags().BoolVar(&isForced, "force", false, "also overwrite a promoted subscriber, which erases the writes since its promotion and removes its write fence")
 	command.MarkFlagsMutuallyExclusive("table", "force")
 	return command
 }
@@ -72,6 +72,9 @@ func resyncSubscription(ctx context.Context, output console, cfg *config.Config,
 		return fmt.Errorf("the slot is reset but the subscriber is not; run the command again: %w", err)
 	}
 	output.printf("%s has a new slot; its applier copies the slice again (start it if it has exited)\n", subscription.Name)
+	if isForced && cfg.Publisher.DSN != "" {
+		return removeWriteFence(ctx, cfg, subscription.Name)
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 	"pgfanout/internal/apply"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/cli/writefence"
 	"pgfanout/internal/config"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/builtin"
@@ -181,7 +183,9 @@ func (u *uninstallation) planSubscriber(ctx context.Context, relays *relayset.Se
 		if err := endPending(ctx, u.console, released); err != nil {
 			return err
 		}
-		return released.Store.RemoveSubscription(ctx)
+		delete(u.releases, subscription.Name)
+		defer released.Close()
+		return released.Store.RemoveSubscription(ctx, slices.Collect(maps.Keys(u.releases)))
 	}, "%s on the subscriber of %s", description, subscription.Name)
 	return nil
 }
@@ -197,6 +201,13 @@ func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host, cfg
 		return err
 	}
 	u.connectedRelays = append(u.connectedRelays, connectedRelays...)
+	hostStatus, err := publisher.ReadHostStatus(ctx, conn)
+	if err == nil && hostStatus.IsPrimary {
+		err = u.planWriteFences(ctx, conn, host)
+	}
+	if err != nil {
+		return err
+	}
 	slots, err := publisher.ListPhysicalSlots(ctx, conn)
 	if err != nil {
 		return err
@@ -208,9 +219,8 @@ func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host, cfg
 	for _, slot := range slices.Concat(slots, orphanedSlots) {
 		u.addRemoval(func(ctx context.Context) error { return slot.Drop(ctx, conn) }, "replication slot %s on %s", slot, host)
 	}
-	hostStatus, err := publisher.ReadHostStatus(ctx, conn)
-	if err != nil || !hostStatus.IsPrimary {
-		return err
+	if !hostStatus.IsPrimary {
+		return nil
 	}
 	hasTables, err := publisher.HasTables(ctx, conn)
 	if hasTables {
@@ -221,6 +231,15 @@ func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host, cfg
 			err = sqlconn.RequireSynchronousStandby(ctx, conn, "publisher")
 		}
 		u.addRemoval(func(ctx context.Context) error { return publisher.DropTables(ctx, conn) }, "the schema pgfanout on %s", host)
+	}
+	return err
+}
+
+func (u *uninstallation) planWriteFences(ctx context.Context, conn *pgx.Conn, host *publisher.Host) error {
+	names, err := writefence.List(ctx, conn)
+	for _, name := range names {
+		u.addRemoval(func(ctx context.Context) error { return name.Remove(ctx, conn, fenceRemovalTimeout) },
+			"the write fence of %s on %s, which then accepts writes of that slice", name, host)
 	}
 	return err
 }

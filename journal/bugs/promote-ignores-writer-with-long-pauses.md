@@ -1,4 +1,4 @@
-# `promote` does not notice a writer that pauses for over 30 s (open)
+# `promote` does not notice a writer that pauses for over 30 s
 
 **Found by** an independent test of the commands, by a model.
 
@@ -16,4 +16,6 @@ finite wait accepts some live writer, and a refusal based on earlier commits als
 - Blocking the writers is the only proof. A lock ends with the command. A trigger, constraint or `REVOKE` needs the tables' owner, which the publisher's role need not be, and
   `default_transaction_read_only` also stops the other slices.
 
-**Test.** `commands/promote_ignores_writer_with_long_pauses.sh`, which is expected to fail.
+**Fix.** [The write fence](../decisions/write-fence.md).
+
+**Test.** `commands/promote_ignores_writer_with_long_pauses.sh`.

@@ -6,6 +6,6 @@
 
 **Cause.** `drop` keeps the row in `pgfanout.subscriptions`, and `RemoveSubscription` counts that as another user of the schema.
 
-**State.** Open. List the dropped subscription in the file during `uninstall`.
+**Fix.** A dropped subscription counts only if the same `uninstall` has yet to remove it.
 
 **Test.** `testbed/bugs/commands/uninstall_keeps_schema_after_drop.sh`.

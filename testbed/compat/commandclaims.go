@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/cli/writefence"
 	"pgfanout/testbed/topology"
 )
 
@@ -116,7 +117,7 @@ var probeValues = []string{
 }
 
 // checkPromote claims that after exit code 0 the subscriber has every row that the publisher has or may commit, that
-// an application's writes have the same results on both, and that resync does not erase them. The remedies of a
+// an application's writes have the same results on both without the write fence, and that resync does not erase them. The remedies of a
 // refusal must lead to exit code 0.
 func (r *commandRound) checkPromote(ctx context.Context) {
 	r.runStep(func() error { return r.top.StartDaemons(ctx) })
@@ -133,6 +134,11 @@ func (r *commandRound) checkPromote(ctx context.Context) {
 		r.requireClaim(r.runCommand(ctx, "promote").ExitCode == 0, "promote refused after its remedies")
 	}
 	r.runStep(func() error { return r.top.CompareSlices(ctx) })
+	for _, t := range r.tables {
+		err := r.top.Publisher.Exec(ctx, "DELETE FROM "+t.name)
+		r.requireClaim(sqlconn.GetErrorCode(err) == "25006", "promote exited with 0, but DELETE FROM %s: expected the write fence, actual error %v", t.name, err)
+	}
+	r.executeSQL(ctx, r.top.Publisher, writefence.Name(r.subscriber.Name).GetDropSQL())
 	for _, t := range r.tables {
 		for _, values := range probeValues {
 			sql := t.expandSQL("INSERT INTO @ (id, day, amount, note, code, carrier) VALUES (" + t.keyValue + ", " + values + ") RETURNING ROW(id, amount, note)::text")

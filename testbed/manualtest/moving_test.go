@@ -21,6 +21,11 @@ func TestMovingInAndOut(t *testing.T) {
 			s.endsSubscription = true
 			return []string{"promoted warehouse", " 7001"}
 		},
+		"The write fence": func(s *scenario) []string {
+			s.startUp()
+			s.endsSubscription = true
+			return []string{"the publisher rejects writes of its slice"}
+		},
 		"Uninstalling": func(s *scenario) []string {
 			up := s.startUp()
 			s.runConsoleBlock = func() { topology.RequireNoError(s.t, up.Stop(s.t.Context())) }

@@ -7,9 +7,10 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// RemoveSubscription deletes the subscription from every table, or drops the schema if it is the last one.
+// RemoveSubscription deletes the subscription from every table, or drops the schema if no other needs it.
+// A dropped subscription needs it only if it is in laterNames, which the caller removes next.
 // The store must be fenced and have no prepared transaction.
-func (s *Store) RemoveSubscription(ctx context.Context) error {
+func (s *Store) RemoveSubscription(ctx context.Context, laterNames []string) error {
 	if err := s.ID.DropAllStaging(ctx, s.Conn); err != nil {
 		return err
 	}
@@ -17,7 +18,8 @@ func (s *Store) RemoveSubscription(ctx context.Context) error {
 		return err
 	}
 	var isLast bool
-	if err := s.Conn.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM pgfanout.subscriptions WHERE id <> $1)", s.ID).Scan(&isLast); err != nil {
+	const query = "SELECT NOT EXISTS (SELECT FROM pgfanout.subscriptions WHERE id <> $1 AND (NOT is_dropped OR name = ANY ($2)))"
+	if err := s.Conn.QueryRow(ctx, query, s.ID, laterNames).Scan(&isLast); err != nil {
 		return err
 	}
 	if isLast {

@@ -129,6 +129,9 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 		return "", err
 	}
 	c.checkForeignSlots(ctx, conn)
+	if err := c.checkWriteFences(ctx, conn); err != nil {
+		return "", err
+	}
 	if err := builtin.CheckSubscriptions(ctx, c.config, conn); err != nil {
 		c.addFinding(SeverityError, err.Error(), "")
 	}

@@ -34,5 +34,6 @@ if ! is_control; then
       CREATE USER MAPPING FOR pgfanout SERVER archive OPTIONS (user 'postgres', password_required 'false')"
   fi
 fi
+"$PGFANOUT" promote s --print-fence | query_publisher >/dev/null || record_fault "the SQL of the write fence failed"
 "$PGFANOUT" verify s && "$PGFANOUT" promote s --ignore-schema || record_fault "verify or promote failed after the remedy"
 exit_with_result

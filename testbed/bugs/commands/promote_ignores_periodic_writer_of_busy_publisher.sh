@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Promise: A5 and docs/moving.md: if the slice's commits have paused repeatedly in their last minute, promote needs twice that pause without a commit.
+# Promise: A5: no commit of the slice follows a promotion.
 # Trigger: a writer commits every 5 s, while an unpublished table gets 8 MB of WAL a second. CONTROL=1 omits that WAL.
-# Expected: promote refuses.
+# Expected: promote refuses, or the publisher rejects the writer's next run.
 # Actual: "it is ready for writes", and the subscriber never receives the writer's next commit.
-# Cause: readCommitTimes (cli/quietperiod.go) reads only the last 64 MiB of the whole cluster's WAL, however little of it the slice has.
+# Cause: the search for the writers' pauses read only the last 64 MiB of the whole cluster's WAL, however little of it the slice has.
 . "$(dirname "$0")/../lib.sh"
 run_writer() {
   local run_count=0
@@ -18,12 +18,12 @@ start_servers
 query_publisher "CREATE TABLE parcel (id int PRIMARY KEY); CREATE TABLE document (body text); ALTER TABLE document ALTER body SET STORAGE EXTERNAL;
   CREATE PUBLICATION p FOR TABLE parcel" || fail_setup schema
 start_replication
-run_writer &
+run_writer 2>writer.log &
 wait_until 60 test -e started || fail_setup writer
 if "$PGFANOUT" promote s 2>promote.log; then
-  sleep 5
+  wait_until 30 grep -q "has been promoted" writer.log || record_fault "promote succeeded, and the writer continues"
   query="SELECT count(*) FROM parcel"
-  record_fault "promote succeeded beside the writer; the publisher has $(query_publisher "$query") rows, and the subscriber $(query_subscriber "$query")"
+  has_result "$SUBSCRIBER_PORT" "$query" "$(query_publisher "$query")" || record_fault "the subscriber lacks rows"
 else
   grep "stop its writers" promote.log || fail_setup "another refusal"
 fi

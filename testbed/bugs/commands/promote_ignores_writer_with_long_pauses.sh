@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Promise: A5 (promote refuses while the publisher still writes the slice), P1.
+# Promise: A5 (no commit of the slice follows a promotion), P1.
 # Trigger: a forgotten job connects, commits to the slice and disconnects every 45 s. CONTROL=1 does so every second.
-# Expected: a refusal.
+# Expected: a refusal, or the publisher rejects the job's next write.
 # Actual: "it is ready for writes" and exit code 0. The job's next commit never arrives.
-# Cause: the quiet period (cli/quietperiod.go) ends after at most 30 s, and promote does not block the publisher's writers.
+# Cause: the quiet period ends after at most 30 s, and promote does not block the publisher's writers.
 . "$(dirname "$0")/../lib/operator.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE orders"
@@ -13,7 +13,8 @@ for id in $(seq 1000); do query_publisher "INSERT INTO orders VALUES ($id)"; sle
 wait_until 150 has_result "$SUBSCRIBER_PORT" "SELECT count(*) > 2 FROM orders" t || fail_setup load
 if run_command promote s; then
   row_count=$(query_subscriber "SELECT count(*) FROM orders")
-  wait_until 90 has_result "$PUBLISHER_PORT" "SELECT count(*) > $row_count FROM orders" t || fail_setup "the job has ended"
+  has_job_run() { grep -q "has been promoted" job.log || has_result "$PUBLISHER_PORT" "SELECT count(*) > $row_count FROM orders" t; }
+  wait_until 90 has_job_run || fail_setup "the job has ended"
   compare_rows "SELECT count(*) FROM orders"
 fi
 exit_with_result

@@ -25,6 +25,7 @@ run_migration "ALTER TABLE shipment DROP CONSTRAINT shipment_customer, $ADDITION
 run_schema_script
 [ "${VARIANT:-}" != dropped ] || run_migration "ALTER TABLE shipment DROP CONSTRAINT shipment_customer"
 "$PGFANOUT" promote s || fail_setup promote
+query_publisher "DROP FUNCTION pgfanout.write_fence_s CASCADE" || fail_setup "remove the write fence"
 STATEMENT="DELETE FROM customer"
 [ "${VARIANT:-}" != dropped ] || STATEMENT="UPDATE shipment SET customer_id = 9"
 query_publisher "$STATEMENT" || fail_setup "$STATEMENT"

@@ -1,0 +1,135 @@
+package cli_test
+
+import (
+	"strings"
+	"testing"
+
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
+)
+
+const fenceTriggerCountSQL = "SELECT count(*) FROM pg_trigger WHERE tgname LIKE 'pgfanout%'"
+
+func requireFenced(t *testing.T, top *topology.Topology, statements ...string) {
+	t.Helper()
+	for _, statement := range statements {
+		err := top.Publisher.Exec(t.Context(), statement)
+		if sqlconn.GetErrorCode(err) != "25006" || !strings.Contains(err.Error(), "subscriber replica has been promoted") {
+			t.Errorf("%s: expected a rejection by the write fence, actual error %v", statement, err)
+		}
+	}
+}
+
+func startRegionalSlice(t *testing.T) *topology.Topology {
+	options := newOptions(`CREATE TABLE "it's" (id int, "text" text, note text, PRIMARY KEY (id, "text")); CREATE TABLE archive (id int PRIMARY KEY);
+		CREATE TABLE event (region int, id int, PRIMARY KEY (region, id)) PARTITION BY LIST (region);
+		CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1); CREATE TABLE event_2 PARTITION OF event FOR VALUES IN (2)`)
+	options.PublisherSQL = `CREATE TABLE unpublished (id int);
+		INSERT INTO "it's" VALUES (1, '"text"'), (2, 'other'); INSERT INTO event VALUES (1, 1), (2, 1); INSERT INTO archive VALUES (1);
+		CREATE PUBLICATION everything FOR TABLE "it's" WHERE ("text" COLLATE "C" IN ('"text"', 'x')), event WHERE (region IN (1, 3)) WITH (publish_via_partition_root);
+		CREATE PUBLICATION inserts FOR TABLE archive WITH (publish = 'insert')`
+	options.Subscriptions[0].Publications = []string{"everything", "inserts"}
+	return topology.StartForTest(t, options)
+}
+
+func TestPromoteFencesExactlyTheSlice(t *testing.T) {
+	t.Parallel()
+	top := startRegionalSlice(t)
+	startLoad(t, top.Publisher, "INSERT INTO event VALUES (2, txid_current()); SELECT pg_sleep(0.01)")
+	requireCommand(t, top, "promote replica", 0, "the publisher rejects writes of its slice")
+	top.Publisher.MustExec(t, "CREATE TABLE event_3 PARTITION OF event FOR VALUES IN (3)")
+	requireFenced(t, top,
+		`INSERT INTO "it's" VALUES (3, 'x')`, `UPDATE "it's" SET note = 'paid' WHERE id = 1`, `DELETE FROM "it's" WHERE id = 1`, `TRUNCATE "it's"`,
+		`UPDATE "it's" SET "text" = 'x' WHERE id = 2`, `UPDATE "it's" SET "text" = 'other' WHERE id = 1`,
+		"INSERT INTO event_1 VALUES (1, 2)", "INSERT INTO event VALUES (3, 1)", "UPDATE event SET region = 3 WHERE region = 2 AND id = 1",
+		"UPDATE event SET region = 2, id = -1 WHERE region = 1", "TRUNCATE event_1", "INSERT INTO archive VALUES (2)",
+		"SET session_replication_role = replica; INSERT INTO event VALUES (1, 2)", "SET session_replication_role = replica; INSERT INTO event VALUES (3, 2)")
+	top.Publisher.MustExec(t, `INSERT INTO "it's" VALUES (3, 'other'); UPDATE "it's" SET note = 'paid' WHERE id = 2; DELETE FROM "it's" WHERE id = 3;
+		DELETE FROM archive; INSERT INTO unpublished VALUES (1); TRUNCATE event_2`)
+	requireCommand(t, top, "check", 7, "a write fence rejects writes", `DROP FUNCTION IF EXISTS "pgfanout"."write_fence_replica" CASCADE`)
+
+	requireCommand(t, top, "resync replica --force", 0)
+	waitForValue(t, top.Publisher, fenceTriggerCountSQL, "0")
+	top.Publisher.MustExec(t, "INSERT INTO event VALUES (1, 2)")
+}
+
+// The prepared transaction has only rows of another slice, and locks the last table of the fence.
+func TestPromoteRemovesAFenceThatItCannotComplete(t *testing.T) {
+	t.Parallel()
+	top := startRegionalSlice(t)
+	top.Publisher.MustExec(t, `BEGIN; INSERT INTO "it's" VALUES (5, 'other'); PREPARE TRANSACTION 'payment'`)
+	reader := top.Publisher.ConnectForTest(t)
+	pgserver.MustExec(t, reader, "BEGIN; SELECT FROM archive, event")
+	waitForWriterRefusal(t, top, "prepared transaction 'payment' on table")
+	waitForWriterRefusal(t, top, "accepts writes, but its triggers remain")
+	top.Publisher.MustExec(t, "INSERT INTO archive VALUES (2); INSERT INTO event VALUES (1, 2)")
+	pgserver.MustExec(t, reader, "COMMIT")
+	waitForWriterRefusal(t, top, "prepared transaction 'payment' on table")
+	waitForValue(t, top.Publisher, fenceTriggerCountSQL, "0")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
+	requireCommand(t, top, "promote replica", 0, "ready for writes")
+	waitForValue(t, top.Subscribers[0].Database, "SELECT count(*) FROM event", "2")
+}
+
+// An event trigger delays the fence after every other check.
+func TestPromoteRefusesACommitDirectlyBeforeItsFence(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newOptions(itemSchema))
+	top.Publisher.MustExec(t, `CREATE FUNCTION delay() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); END';
+		CREATE EVENT TRIGGER delay ON ddl_command_start WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION delay(); ALTER EVENT TRIGGER delay ENABLE ALWAYS`)
+	blocker := top.Publisher.ConnectForTest(t)
+	pgserver.MustExec(t, blocker, "SELECT pg_advisory_lock(7)")
+	command := top.AddCommand("promote", "promote", "replica")
+	topology.RequireNoError(t, command.Start())
+	waitForValue(t, top.Publisher, "SELECT count(*) FROM pg_locks WHERE NOT granted AND objid = 7", "1")
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
+	pgserver.MustExec(t, blocker, "SELECT pg_advisory_unlock(7)")
+	if exitCode, err := command.Wait(t.Context()); exitCode != 1 || !strings.Contains(command.ReadLog(), "stop its writers") {
+		t.Fatalf("expected a refusal for the writer, actual exit code %d, error %v:\n%s", exitCode, err, command.ReadLog())
+	}
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (2)")
+	top.RequireConverged(t)
+}
+
+func TestPromoteWithARoleThatCannotCreateTheFence(t *testing.T) {
+	t.Parallel()
+	top := startRegionalSlice(t)
+	top.Publisher.MustExec(t, "CREATE ROLE reader LOGIN REPLICATION IN ROLE pg_read_all_data; ALTER SCHEMA pgfanout OWNER TO reader")
+	top.Publisher.MustExec(t, "CREATE ROLE pgfanout_confined ROLE reader")
+	path := writeChangedConfig(t, top, top.Publisher.GetDSN(), top.Publisher.GetDSN()+" user=reader")
+	requireRun(t, []string{"promote", "replica", "-c", path}, 1, "--print-fence")
+	top.Publisher.MustExec(t, "INSERT INTO event VALUES (1, 2)")
+
+	script := requireRun(t, []string{"promote", "replica", "--print-fence", "-c", path}, 0)
+	top.Publisher.MustExec(t, script)
+	top.Publisher.MustExec(t, "ALTER TABLE event_1 DISABLE TRIGGER pgfanout_replica_update")
+	requireRun(t, []string{"promote", "replica", "-c", path}, 1, "--print-fence")
+	top.Publisher.MustExec(t, script)
+	requireRun(t, []string{"promote", "replica", "-c", path}, 0, "the publisher rejects writes of its slice")
+	requireFenced(t, top, "UPDATE event SET id = 5 WHERE region = 1 AND id = 1")
+	waitForValue(t, top.Subscribers[0].Database, "SELECT count(*) FROM event", "2")
+
+	requireRun(t, []string{"resync", "replica", "--force", "-c", path}, 0)
+	waitForValue(t, top.Publisher, fenceTriggerCountSQL, "0")
+}
+
+func TestUninstallRemovesTheFence(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newOptions(itemSchema))
+	requireCommand(t, top, "promote replica", 0)
+	requireFenced(t, top, "INSERT INTO item VALUES (1)")
+	top.Subscribers[0].Applier.Kill()
+	top.Relays[0].Kill()
+	waitForRelayDisconnection(t, top)
+	requireCommand(t, top, "uninstall", 0, "the write fence of replica")
+	waitForValue(t, top.Publisher, schemaCountQuery, "0")
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
+}
+
+func TestForcedPromotionLeavesThePublisherWritable(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newOptions(itemSchema))
+	requireCommand(t, top, "promote replica --force", 0, "no write fence")
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
+}
