@@ -18,7 +18,7 @@ package protocol
 import "time"
 
 // Version is the protocol version. Processes with different versions refuse each other.
-const Version = "v3"
+const Version = "v4"
 
 // The request paths. A path whose comment names a type takes it in a POST request; the others take GET.
 const (

@@ -22,20 +22,11 @@ func permitsFullIdentity(state *schema.State, oid pg.OID) bool {
 	})
 }
 
-// PermitsFullIdentity is permitsFullIdentity for a source of a result of ResolveSlice.
-func (t *Table) PermitsFullIdentity(source Source) bool {
-	return permitsFullIdentity(t.state, source.Table.OID)
-}
-
 // removeHarmfulRemedy removes REPLICA IDENTITY FULL from a failure of a source, unless all states permit it.
 func removeHarmfulRemedy(cause *failure.Error, source pg.OID, states ...*schema.State) *failure.Error {
 	if cause.Code != failure.CodeReplicaIdentity || cause.RepairSQL == "" ||
 		!slices.ContainsFunc(states, func(state *schema.State) bool { return !permitsFullIdentity(state, source) }) {
 		return cause
 	}
-	cause = cause.WithRepairSQL("")
-	if cause.Column != "" { // no index can contain every TOAST value
-		cause.Code = failure.CodeIncompleteRow
-	}
-	return cause
+	return cause.WithRepairSQL("")
 }

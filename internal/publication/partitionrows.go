@@ -20,6 +20,8 @@ type EntryReader interface {
 	ReadContents(header entry.Header, visit func(entry.Message) error) error
 	// FlushOutput may consume the filter's output so far, and returns what remains.
 	FlushOutput(dst []byte) ([]byte, error)
+	// WaitForVerdict reports whether the log has the verdict of a Prepare entry, after a short wait for it.
+	WaitForVerdict(prepareLSN pg.LSN) bool
 }
 
 // visitEntry calls visit for each table that a message of the open entry changes.

@@ -147,27 +147,6 @@ func (f *Filter) mergeTuples(r *route, row entry.Row) error {
 	return nil
 }
 
-// appendEnteringRow turns an Update into an Insert, which needs every published value.
-func (f *Filter) appendEnteringRow(dst []byte, r *route, row entry.Row) ([]byte, error) {
-	if r.mayStoreRejectedRow(row.Old) {
-		return f.failChange(dst, r, r.wrapError(errUnknownOldRow)), nil
-	}
-	if err := f.mergeTuples(r, row); err != nil {
-		return dst, err
-	}
-	if err := f.mergedTuple.Split(r.values); err != nil {
-		return dst, err
-	}
-	for index, inputIndex := range r.inputIndexes {
-		if r.values[inputIndex].IsUnchanged() {
-			cause := failure.New(failure.CodeReplicaIdentity, "an UPDATE moved a row into the row filter, and WAL lacks the unchanged TOAST value").
-				WithColumn(r.output.Columns[index].Name).WithRepairSQL("ALTER TABLE " + r.source.Table.Name.Quote() + " REPLICA IDENTITY FULL")
-			return f.failChange(dst, r, r.wrapError(cause)), nil
-		}
-	}
-	return f.appendRow(dst, r, entry.MessageInsert, entry.Row{New: f.mergedTuple})
-}
-
 func (f *Filter) failEvaluation(dst []byte, r *route, cause error) ([]byte, error) {
 	if errors.Is(cause, codec.ErrMalformed) {
 		return dst, r.wrapError(cause)

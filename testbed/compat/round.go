@@ -276,7 +276,7 @@ func (r *round) checkNothingPrepared(ctx context.Context) error {
 }
 
 // documentedStopPattern matches the stops that scripts can cause by design, and their table.
-var documentedStopPattern = regexp.MustCompile("(?s)(?:TOAST|is not empty on the subscriber|has no key by which|would lose the values).*`pgfanout resync \\w+ --table (.*)`|has also changed keys")
+var documentedStopPattern = regexp.MustCompile("(?s)(?:WAL lacks its unchanged TOAST value; it is not copied|is not empty on the subscriber|has no key by which|would lose the values).*`pgfanout resync \\w+ --table (.*)`|has also changed keys")
 
 // transientStopPattern matches the stops that end at a retry.
 var transientStopPattern = regexp.MustCompile("the copy waits|lock timeout|waits for a lock")

@@ -53,7 +53,7 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 
 // checkStoredRows runs the checks that lock the table, or reports who prevents that.
 func (c *checker) checkStoredRows(ctx context.Context, target *publication.Table) error {
-	err := errors.Join(c.checkReadAccess(ctx, target), c.checkToastValues(ctx, target), c.checkOmittedPartitions(ctx, target))
+	err := errors.Join(c.checkReadAccess(ctx, target), c.checkOmittedPartitions(ctx, target))
 	if !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		return err
 	}
@@ -94,29 +94,6 @@ func (c *checker) checkOmittedPartitions(ctx context.Context, target *publicatio
 			"on the publisher: "+omitted.RemedySQL)
 	}
 	return err
-}
-
-// checkToastValues warns if a row could enter a filter without a value that WAL omits.
-func (c *checker) checkToastValues(ctx context.Context, target *publication.Table) error {
-	if target.CopyFilters == nil || target.Actions&schema.ActionUpdate == 0 {
-		return nil
-	}
-	for _, source := range target.Sources {
-		const query = "SELECT coalesce(pg_relation_size(reltoastrelid), 0) > 0 FROM pg_class WHERE oid = $1"
-		var hasToastValues bool
-		if err := c.publisher.Conn.QueryRow(ctx, query, uint32(source.Table.OID)).Scan(&hasToastValues); err != nil {
-			return err
-		}
-		if hasToastValues && source.Table.Identity != schema.IdentityFull {
-			fix := "move such a row with an UPDATE that also rewrites its TOAST values, as `SET note = note || ''` does"
-			if target.PermitsFullIdentity(source) {
-				fix = "on the publisher: ALTER TABLE " + source.Table.Name.Quote() + " REPLICA IDENTITY FULL;"
-			}
-			c.addEncodedFinding(SeverityWarning,
-				fmt.Sprintf("table %s has a row filter and TOAST values, so an UPDATE that moves such a row into the filter stops the subscription", source.Table.Name), fix)
-		}
-	}
-	return nil
 }
 
 // listUnlockedTargets reports the other targets. Reading their definitions would wait, as for the verdict of a prepared ALTER TABLE.

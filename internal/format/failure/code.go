@@ -21,6 +21,7 @@ const (
 	CodeRowFilter          Code = "row_filter"
 	CodeReplicaIdentity    Code = "replica_identity"
 	CodeIncompleteRow      Code = "incomplete_row"
+	CodeMissingValue       Code = "missing_value"
 	CodeOutdatedValue      Code = "outdated_value"
 	CodeCopyRequired       Code = "copy_required"
 )

@@ -39,6 +39,7 @@ var remedies = map[Code]remedy{
 	CodeRowFilter:          {"correct the filter or the row on the publisher", commandResync},
 	CodeReplicaIdentity:    {"correct the table's replica identity on the publisher", commandResync},
 	CodeIncompleteRow:      {"if the transaction is prepared, wait until it has ended on the publisher", commandResync},
+	CodeMissingValue:       {advice: "the subscription continues with a copy once the prepared transaction has ended on the publisher"},
 	CodeOutdatedValue:      {"wait until the transaction has ended on the publisher", commandResync},
 	CodeCopyRequired:       {command: commandResync},
 

@@ -26,7 +26,10 @@ type snapshotComparison struct {
 	added      addedValues
 }
 
-type tableWrites struct{ insertCount int64 }
+type tableWrites struct {
+	insertCount   int64
+	mayLackValues bool // mayEnterWithoutValue holds for an Update
+}
 
 // targetHistory is the DDL on a target in or after the first commit that a snapshot lacks.
 type targetHistory struct {
@@ -112,6 +115,8 @@ func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.Co
 				}
 				if message.GetKind() == entry.MessageInsert {
 					lastWrites.insertCount++
+				} else if message.GetKind() == entry.MessageUpdate && mayEnterWithoutValue(message) {
+					lastWrites.mayLackValues = true
 				}
 			}
 		default:
@@ -168,6 +173,13 @@ func (c *snapshotComparison) isUnchanged(target *publication.Table, startLSN, en
 // failure of all tables.
 func (c *snapshotComparison) hasChanges(target *publication.Table) bool {
 	return c.written[0] != nil || slices.ContainsFunc(target.Sources, func(source publication.Source) bool { return c.written[source.Table.OID] != nil })
+}
+
+// mayLackValues reports whether a row may have entered the target's filters without a TOAST value.
+func (c *snapshotComparison) mayLackValues(target *publication.Table) bool {
+	return target.CopyFilters != nil && slices.ContainsFunc(target.Sources, func(source publication.Source) bool {
+		return c.written[source.Table.OID] != nil && c.written[source.Table.OID].mayLackValues
+	})
 }
 
 // countInserts includes the rows that the target's filters reject.

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -51,6 +52,12 @@ func (w *switchWriter) writeSwitch(ctx context.Context) error {
 	isMissing := func(target publication.Table) bool { return !staged[target.Table.Name].isFinished(&target, end.LSN) }
 	if len(staged) != len(selected.targets) || slices.ContainsFunc(selected.targets, isMissing) {
 		return protocol.NewError(protocol.CodeCopyOutdated, "the published tables changed during the copy")
+	}
+	for index := range selected.targets {
+		target := &selected.targets[index]
+		if canInstall, err := w.canInstall(ctx, staged[target.Table.Name], target, selected.state, end.LSN); !canInstall {
+			return cmp.Or(err, w.classifyCopyError(publication.ErrMissingValue))
+		}
 	}
 	if err = w.checkDepartedTables(ctx, selected, end.LSN); err != nil {
 		return w.classifyCopyError(err)
@@ -168,7 +175,7 @@ func (w *switchWriter) sendMissingChanges(ctx context.Context, staged *protocol.
 	if err == nil {
 		err = w.readMissingChanges(ctx, &staged.Snapshot, endLSN, selected.state, names, next)
 	}
-	if _, isUnreadable := errors.AsType[*ReadError](err); isUnreadable || failure.HasCode(err, failure.CodeCopyRequired) {
+	if _, isUnreadable := errors.AsType[*ReadError](err); isUnreadable || failure.HasCode(err, failure.CodeCopyRequired) || errors.Is(err, publication.ErrMissingValue) {
 		return w.classifyCopyError(err)
 	}
 	return err

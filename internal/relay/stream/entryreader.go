@@ -3,8 +3,10 @@ package stream
 import (
 	"context"
 	"errors"
+	"time"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/publication"
@@ -17,9 +19,13 @@ type entryReader struct {
 	output messageHandler
 }
 
+func (o *Options) newEntryReader(ctx context.Context, output messageHandler) entryReader {
+	return entryReader{ctx: ctx, log: logSource{Log: o.Log}, output: output}
+}
+
 // connectFilter completes a filter whose output, which it passes to output, is for an applier.
 func (o *Options) connectFilter(ctx context.Context, filter *publication.Filter, output messageHandler) {
-	filter.EntryReader = entryReader{ctx: ctx, log: logSource{Log: o.Log}, output: output}
+	filter.EntryReader = o.newEntryReader(ctx, output)
 	filter.KeepsPartitions = o.KeepsPartitions
 	filter.GetLatestState = o.Log.GetState
 }
@@ -40,6 +46,12 @@ func (r entryReader) ReadContents(header entry.Header, visit func(entry.Message)
 		return errors.Join(err, publication.ErrMissingRows)
 	}
 	return err
+}
+
+func (r entryReader) WaitForVerdict(prepareLSN pg.LSN) bool {
+	const pollInterval, timeout = 10 * time.Millisecond, 2 * time.Second
+	task.Poll(r.ctx, pollInterval, timeout, func() bool { return r.log.HasVerdict(prepareLSN) })
+	return r.log.HasVerdict(prepareLSN)
 }
 
 func (r entryReader) FlushOutput(dst []byte) ([]byte, error) {

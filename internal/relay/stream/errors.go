@@ -9,6 +9,7 @@ import (
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
 )
 
@@ -59,7 +60,7 @@ func (c copyErrorClassifier) classifyCopyError(err error) error {
 			"%w; on the publisher, grant the relay's role SELECT on the table and USAGE on its schema, and BYPASSRLS if the table has row security", err))
 	case isFailure, class == "22": // data exception: the row filter fails for a row
 		return c.newBlockedError(err)
-	case isUnreadable, errors.Is(err, publisher.ErrRewritten), class == "42", class == "3F": // DDL has removed a name
+	case isUnreadable, errors.Is(err, publisher.ErrRewritten), errors.Is(err, publication.ErrMissingValue), class == "42", class == "3F": // DDL has removed a name
 		return &protocol.Error{Code: protocol.CodeCopyOutdated, Message: c.decodeText(err.Error())}
 	default:
 		return &protocol.Error{Code: protocol.CodeCopyPostponed, Message: c.decodeText(err.Error())}

@@ -197,15 +197,17 @@ func lacksEntry(snapshot *protocol.CopySnapshot, header *entry.Header) bool {
 }
 
 // readMissingChanges passes to next the changes to the named targets of state from the commits up to
-// endLSN that the snapshot lacks.
+// endLSN that the snapshot lacks. It can return publication.ErrMissingValue.
 func (p *copyPlanner) readMissingChanges(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN,
 	state *schema.State, names []schema.TableName, next messageHandler,
 ) error {
 	filter := publication.NewFixedFilter(p.Publications, state, names)
+	output := newUnwrapper(next)
+	filter.EntryReader = p.newEntryReader(ctx, output)
 	// The staged rows already have the added columns.
 	changes := newMessageFilter(func(message entry.Message) (bool, error) {
 		return message.GetKind() != entry.MessageFill, nil
-	}, newFilterHandler(filter, newUnwrapper(next)))
+	}, newFilterHandler(filter, output))
 	selectMissing := newSelector(func(header *entry.Header) bool { return lacksEntry(snapshot, header) },
 		newResolver(ctx, p.getLogSource(), changes))
 	return readRange(ctx, p.getLogSource(), snapshot.OldestActiveLSN, endLSN, selectMissing)

@@ -196,12 +196,15 @@ func (s *Snapshot) planTables(ctx context.Context) error {
 func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *snapshotComparison, staged *stagedRows) (protocol.TablePlan, error) {
 	target := table.target
 	endLSN := s.Plan.Snapshot.End.LSN
+	isFinished, err := s.planner.canInstall(ctx, staged, target, s.state, endLSN)
+	if err != nil {
+		return protocol.TablePlan{}, err
+	}
 	plan := protocol.TablePlan{
 		Descriptor: entry.AppendTable(nil, target.Table), Definition: entry.AppendSchemaChange(nil, []schema.TableChange{target.DescribeCopy()}),
-		IsFullyPublished: target.IsFullyPublished, IdentityColumns: table.listIdentityColumns(), IsFinished: staged.isFinished(target, endLSN),
+		IsFullyPublished: target.IsFullyPublished, IdentityColumns: table.listIdentityColumns(), IsFinished: isFinished,
 		HasRowFilter: target.CopyFilters != nil, UnlistedColumns: target.ListUnlistedColumns(),
 	}
-	var err error
 	if plan.ExpressionHashes, err = s.readExpressionHashes(ctx, table); protocol.HasCode(err, protocol.CodeCopyOutdated) {
 		plan.IsFinished, plan.OutdatedReason = false, err.Error()
 		return plan, nil
