@@ -18,11 +18,8 @@ type layout []layoutAttribute
 type layoutAttribute struct {
 	storage schema.Storage
 	field   int // noField if the row omits the attribute
-	// isTypeProperty marks the attributes of pg_attribute that ALTER COLUMN TYPE assigns.
-	isTypeProperty bool
+	name    string
 }
-
-var typePropertyNames = []string{"atttypid", "atttypmod", "attcollation", "attndims", "attlen", "attbyval", "attalign", "attstorage", "attcompression", "attmissingval"}
 
 // buildLayout derives a catalog's layout from its own pg_attribute rows, so that no offset depends
 // on the major version.
@@ -33,8 +30,7 @@ func (v view) buildLayout(id catalogID) layout {
 		field := slices.IndexFunc(definitions[id].columns, func(column columnDefinition) bool {
 			return column.name == attribute.getString(attributeName)
 		})
-		isTypeProperty := slices.Contains(typePropertyNames, attribute.getString(attributeName))
-		attributes = append(attributes, layoutAttribute{attribute.getStorage(attributeLength, attributeAlignment), field, isTypeProperty})
+		attributes = append(attributes, layoutAttribute{attribute.getStorage(attributeLength, attributeAlignment), field, attribute.getString(attributeName)})
 		if field != noField {
 			usedCount = len(attributes)
 		}
@@ -92,26 +88,6 @@ func (l layout) parseTuple(id catalogID, tuple []byte, readExternal externalRead
 		values[attribute.field] = data
 	}
 	return values, nil
-}
-
-// mayBeConversion reports whether ALTER COLUMN TYPE can have caused an update of pg_attribute. That statement writes the tuple even if no
-// attribute changes, whereas those for defaults, NOT NULL, names and privileges change an attribute that is no property of the type.
-func (l layout) mayBeConversion(oldTuple, newTuple []byte) bool {
-	var oldReader, newReader datum.TupleReader
-	if isSummary(oldTuple) || oldReader.ResetLogged(oldTuple) != nil || newReader.ResetLogged(newTuple) != nil {
-		return true
-	}
-	for _, attribute := range l {
-		oldData, _, oldErr := oldReader.Next(attribute.storage)
-		newData, _, newErr := newReader.Next(attribute.storage)
-		if oldErr != nil || newErr != nil {
-			break
-		}
-		if !attribute.isTypeProperty && !bytes.Equal(oldData, newData) {
-			return false
-		}
-	}
-	return true
 }
 
 // readExternal is the externalReader for a new tuple, whose chunks its transaction has inserted.

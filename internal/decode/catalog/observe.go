@@ -222,13 +222,6 @@ func (c heapChange) writeOverlay(oldTuple, newTuple []byte) (err error) {
 	return nil
 }
 
-// markConversion records a column that may have a USING clause. after has the fields of newTuple, which is not read if oldTuple is a summary.
-func (c heapChange) markConversion(oldTuple, newTuple []byte, after *fields) {
-	if c.file.catalog == pgAttribute && oldTuple != nil && after != nil && after.getInt16(attributeNumber) > 0 && c.mirror.layouts[pgAttribute].mayBeConversion(oldTuple, newTuple) {
-		c.getTransaction().writeRow(c.record.XID, makeKey(convertedColumns, after.getOID(attributeClass), pg.OID(after.getInt16(attributeNumber))), marker)
-	}
-}
-
 // getTransaction returns the record's transaction, which it creates for the first catalog change.
 func (c heapChange) getTransaction() *transaction {
 	open := c.mirror.transactions[c.topLevelXID]
