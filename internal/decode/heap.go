@@ -84,7 +84,7 @@ func (h *heapDecoder) decodeMultiInsert(t *transaction, record *wal.Record) erro
 
 func (h *heapDecoder) decodeDelete(t *transaction, record *wal.Record) error {
 	var deletion wal.Delete
-	if err := deletion.Parse(record); err != nil || deletion.Block.File.Database != h.database {
+	if err := deletion.Parse(record); err != nil || !deletion.IsLogical || deletion.Block.File.Database != h.database {
 		return err
 	}
 	if deletion.IsSpeculative {

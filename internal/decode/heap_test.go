@@ -51,3 +51,20 @@ func TestWriteInsideSpeculativeInsertLosesNoRow(t *testing.T) {
 		t.Errorf("expected an Insert and a Failure, actual %v", changes)
 	}
 }
+
+// PostgreSQL 19 sets the flag when REPACK (CONCURRENTLY) repeats a DELETE in its transient heap, which resolves to the table.
+func TestDeleteThatIsNotForDecodingIsOmitted(t *testing.T) {
+	t.Parallel()
+	const flagsOffset, noLogicalFlag = 7, 0x20
+	f := startFixture(t, pgserver.Options{}, "CREATE TABLE items (id text PRIMARY KEY)")
+	f.runScript("INSERT INTO items VALUES ('a')\nBEGIN\nDELETE FROM items\nINSERT INTO items VALUES ('b')\nCOMMIT")
+	f.readWAL()
+	r := f.startRun(vfstest.NewMemory(), 0)
+	for _, record := range r.parseRecords() {
+		if record.ResourceManager == wal.ManagerHeap && record.GetOpcode() == wal.OpcodeDelete {
+			record.MainData[flagsOffset] |= noLogicalFlag
+		}
+	}
+	requireNoError(t, r.Decode(&r.batch))
+	r.requireSummary(`c I id="a"`, `c I id="b"`)
+}

@@ -64,6 +64,7 @@ type Delete struct {
 	Block         *Block
 	LinePointer   uint16
 	IsSpeculative bool  // cancels a speculative insert
+	IsLogical     bool  // false if REPACK (CONCURRENTLY) repeats the DELETE in its transient heap
 	Old           Tuple // the replica identity; absent if there is none
 }
 
@@ -76,6 +77,7 @@ func (d *Delete) Parse(record *Record) error {
 	}
 	d.LinePointer = binary.LittleEndian.Uint16(main[4:])
 	d.IsSpeculative = main[7]&0x08 != 0
+	d.IsLogical = main[7]&0x20 == 0
 	return nil
 }
 
