@@ -73,3 +73,18 @@ func TestPositionIsTheLaterOfSlotAndOrigin(t *testing.T) {
 		t.Errorf("another publisher: error %v", err)
 	}
 }
+
+// The rows are those that PostgreSQL 19 has after REFRESH SEQUENCES.
+func TestPositionIgnoresSynchronizedSequences(t *testing.T) {
+	t.Parallel()
+	_, conn := startSubscription(t)
+	pgserver.MustExec(t, conn, `CREATE TABLE orders (id serial); INSERT INTO pg_subscription_rel SELECT oid, relation::regclass, 'r', lsn::pg_lsn
+		FROM pg_subscription, (VALUES ('orders', '5/10'), ('orders_id_seq', '6/10')) states (relation, lsn)`)
+	subscription, err := ReadSubscription(t.Context(), conn, "reports")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if position, err := subscription.ReadLocalPosition(t.Context(), conn); err != nil || position.AppliedLSN.String() != "5/10" {
+		t.Errorf("expected the table's LSN 5/10, actual %s, error %v", position.AppliedLSN, err)
+	}
+}

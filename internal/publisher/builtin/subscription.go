@@ -17,6 +17,11 @@ import (
 // subscriptionsSQL is the text after FROM for the subscriptions of the current database.
 const subscriptionsSQL = "pg_subscription s WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())"
 
+// subscribedTablesSQL is the text after FROM for the tables of subscription $1. PostgreSQL 19 also lists sequences, whose
+// srsublsn is that of their last synchronization, and can be ahead of the worker.
+const subscribedTablesSQL = `pg_subscription_rel JOIN pg_class c ON c.oid = srrelid JOIN pg_namespace n ON n.oid = relnamespace
+	WHERE srsubid = $1 AND relkind <> 'S'`
+
 const workerPollInterval = 10 * time.Millisecond
 
 // ErrNoSubscription reports that a database has no built-in subscription of some name.
@@ -55,8 +60,7 @@ func ReadSubscription(ctx context.Context, conn *pgx.Conn, name string) (*Subscr
 
 // ListTables tells for each table of the subscription whether its initial copy has finished.
 func (s *Subscription) ListTables(ctx context.Context, conn *pgx.Conn) (map[schema.TableName]bool, error) {
-	rows, _ := conn.Query(ctx, `SELECT nspname, relname, srsubstate = 'r' FROM pg_subscription_rel
-		JOIN pg_class c ON c.oid = srrelid JOIN pg_namespace n ON n.oid = relnamespace WHERE srsubid = $1`, s.OID)
+	rows, _ := conn.Query(ctx, "SELECT nspname, relname, srsubstate = 'r' FROM "+subscribedTablesSQL, s.OID)
 	tables := map[schema.TableName]bool{}
 	var name schema.TableName
 	var isReady bool
@@ -102,7 +106,7 @@ func (s *Subscription) ReadPosition(ctx context.Context, conn, publisherConn *pg
 func (s *Subscription) ReadLocalPosition(ctx context.Context, conn *pgx.Conn) (position Position, err error) {
 	err = conn.QueryRow(ctx, `SELECT (greatest(pg_replication_origin_progress('pg_' || $1::oid, true), max(srsublsn), '0/0') - '0/0')::int8,
 			EXISTS (SELECT FROM pg_stat_subscription WHERE subid = $1 AND relid IS NULL AND received_lsn IS NOT NULL)
-		FROM pg_subscription_rel WHERE srsubid = $1 AND srsubstate = 'r'`, s.OID).Scan(&position.AppliedLSN, &position.IsStreaming)
+		FROM `+subscribedTablesSQL+" AND srsubstate = 'r'", s.OID).Scan(&position.AppliedLSN, &position.IsStreaming)
 	return position, err
 }
 
