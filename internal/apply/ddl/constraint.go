@@ -60,9 +60,17 @@ func (g *Generator) retireIndexes(change *schema.TableChange, table *Table) {
 	}
 }
 
-// findSuccessor returns the version of a constraint in After, or nil if it was dropped or replaced. A dropped table
-// loses only its foreign keys, which would restrict other tables.
+// findSuccessor is findLaterVersion, except that a CHECK counts as dropped once it is no longer enforced.
 func findSuccessor(change *schema.TableChange, before schema.Constraint) *schema.Constraint {
+	if after := findLaterVersion(change, before); after != nil && (before.IsUnenforced || !after.IsUnenforced) {
+		return after
+	}
+	return nil
+}
+
+// findLaterVersion returns the version of a constraint in After, or nil if it was dropped or replaced. A dropped table
+// loses only its foreign keys, which would restrict other tables.
+func findLaterVersion(change *schema.TableChange, before schema.Constraint) *schema.Constraint {
 	switch {
 	case change.After == nil && before.Kind == schema.ConstraintForeignKey:
 		return nil

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	checkpointVersion    = 4
+	checkpointVersion    = 5
 	firstCompleteVersion = 3 // it has all catalogs, under the present values of catalogID
 	firstPackedVersion   = 3
 )

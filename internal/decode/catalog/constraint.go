@@ -32,6 +32,7 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 			OID: source.getOID(constraintOID), Name: source.getString(constraintName), Kind: schema.ConstraintKind(source.getByte(constraintKind)),
 			Domain: source.getOID(constraintDomain), Columns: source.getVector(constraintColumns),
 		}
+		constraint.IsUnenforced = constraint.Kind == schema.ConstraintCheck && len(source[constraintIsEnforced]) > 0 && !source.getBool(constraintIsEnforced)
 		if digests := source[constraintExpression]; len(digests) == schema.DigestsSize {
 			constraint.ExpressionDigest = binary.LittleEndian.Uint32(digests)
 			constraint.ConstantsDigest = binary.LittleEndian.Uint32(digests[4:])

@@ -42,7 +42,7 @@ const (
 	refilledClasses    // 0, class OID: the last schema.Refill
 	startedRefills     // like refilledClasses, until TakeRefills returns it
 	overwrittenClasses // 0, class OID; see admission.go
-	convertedColumns   // class OID, attnum
+	convertedColumns   // class OID, attnum; see conversion.go
 	reloggedClasses    // 0, class OID
 	newAncestors       // class OID, ancestor OID; see RecordInsert
 
@@ -224,6 +224,7 @@ const (
 	constraintReferencedClass
 	constraintReferencedColumns
 	constraintExclusionOperators
+	constraintIsEnforced // empty before PostgreSQL 18, and in a row from a checkpoint before version 5
 )
 
 // The fields of a pg_attrdef row.
@@ -311,7 +312,7 @@ var definitions = [...]definition{
 		constraintClass: {name: "conrelid"}, constraintDomain: {name: "contypid"}, constraintColumns: {name: "conkey", kind: kindVector},
 		constraintExpression:      {name: "conbin", kind: kindExpression},
 		constraintReferencedClass: {name: "confrelid"}, constraintReferencedColumns: {name: "confkey", kind: kindVector},
-		constraintExclusionOperators: {name: "conexclop", kind: kindOIDVector},
+		constraintExclusionOperators: {name: "conexclop", kind: kindOIDVector}, constraintIsEnforced: {name: "conenforced", firstVersion: 18},
 	}},
 	pgAttrdef: {name: "pg_attrdef", oid: 2604, groupField: defaultClass, keyField: defaultNumber, columns: []columnDefinition{
 		defaultOID: {name: "oid"}, defaultClass: {name: "adrelid"}, defaultNumber: {name: "adnum"}, defaultExpression: {name: "adbin", kind: kindExpression},

@@ -58,6 +58,9 @@ func (m *Mirror) parseOldTuple(id catalogID, tuple []byte, topLevelXID pg.XID) (
 		return nil, fmt.Errorf("row %v: %w", keyFields.getKey(id), ErrMissingTuple)
 	}
 	values := stored.split()
+	if id == pgConstraint && len(values[constraintIsEnforced]) == 0 {
+		values[constraintIsEnforced] = []byte{1} // inferUpdate would read the unknown value as false
+	}
 	return &values, nil
 }
 

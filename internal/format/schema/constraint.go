@@ -28,18 +28,28 @@ type Constraint struct {
 	// The digests are checksums of the expression of a CHECK or an index, and of its constants. They are 0 for a very long one.
 	// The constants of a foreign key are the table and the columns that it references. Those of a ConstraintOtherIndex include its access method.
 	ExpressionDigest, ConstantsDigest uint32
+	IsUnenforced                      bool // a CHECK that is NOT ENFORCED
 }
 
+// kindIsUnenforced is a flag in the encoded ConstraintKind.
+const kindIsUnenforced = 0x80
+
 func appendConstraint(dst []byte, constraint Constraint) []byte {
+	if constraint.IsUnenforced {
+		constraint.Kind |= kindIsUnenforced
+	}
 	dst = codec.AppendInteger(codec.AppendBytes(codec.AppendInteger(dst, constraint.OID), constraint.Name), constraint.Kind)
 	dst = codec.AppendList(codec.AppendInteger(dst, constraint.Domain), constraint.Columns, codec.AppendInteger)
 	return codec.AppendInteger(codec.AppendInteger(dst, constraint.ExpressionDigest), constraint.ConstantsDigest)
 }
 
 func readConstraint(r *codec.Reader) Constraint {
-	return Constraint{
+	constraint := Constraint{
 		OID: codec.ReadInteger[pg.OID](r), Name: r.ReadString(), Kind: codec.ReadInteger[ConstraintKind](r),
 		Domain: codec.ReadInteger[pg.OID](r), Columns: codec.ReadList(r, codec.ReadInteger[int16]),
 		ExpressionDigest: codec.ReadInteger[uint32](r), ConstantsDigest: codec.ReadInteger[uint32](r),
 	}
+	constraint.IsUnenforced = constraint.Kind&kindIsUnenforced != 0
+	constraint.Kind &^= kindIsUnenforced
+	return constraint
 }
