@@ -230,6 +230,9 @@ func (w *copyWriter) claimTable(index int, source *schema.Table) (*target.Table,
 	if err != nil {
 		return nil, err
 	}
+	if err = w.runWithTimeout(func(ctx context.Context) error { return w.staged.FindForeignColumns(ctx, w.store, index, table) }); err != nil {
+		return nil, err
+	}
 	var claimSQL string
 	err = w.entry.queryRecords(source.ID, func(ctx context.Context, conn *pgx.Conn) (err error) {
 		claimSQL, err = w.staged.GetClaimSQL(ctx, conn, index, table)

@@ -45,6 +45,7 @@ func registerMetrics(registry prometheus.Registerer, p *statusTracker) error {
 		send("prepared_transactions", "Prepared transactions that await their verdict.", prometheus.GaugeValue, float64(report.PreparedCount))
 		send("oldest_prepared_age_seconds", "Age of the oldest prepared transaction, or 0.", prometheus.GaugeValue, preparedAge)
 		send("verdict_flush_ratio", "Recent share of time in which a backlog waited for the flush of a verdict.", prometheus.GaugeValue, report.VerdictFlushShare)
+		send("saved_rows", "Rows in the subscriber's table pgfanout.saved_rows.", prometheus.GaugeValue, float64(report.SavedRowCount))
 		send("copied_rows", "Rows written by the running copy.", prometheus.GaugeValue, float64(report.CopiedRowCount))
 	}))
 }

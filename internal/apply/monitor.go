@@ -74,6 +74,7 @@ type monitor struct {
 	conn                 *pgx.Conn
 	nextTableCheck       time.Time
 	nextCheckpointRecord time.Time
+	nextSavedRowCount    time.Time
 	recordedLSN          pg.LSN // the applied position at the last recordCheckpoint
 	silence              silenceCounter
 	copiedSizes          map[int64]int64 // by PID, from the last workingPIDsSQL
@@ -87,6 +88,9 @@ func (m *monitor) runQueries(run func(context.Context) error) error {
 
 func (m *monitor) checkAll(ctx context.Context) error {
 	if err := m.recordCheckpoint(ctx); err != nil {
+		return err
+	}
+	if err := m.countSavedRows(ctx); err != nil {
 		return err
 	}
 	if err := m.confirmProgress(ctx); err != nil {
@@ -135,6 +139,20 @@ func (m *monitor) recordCheckpoint(ctx context.Context) error {
 	err := m.store.ID.RecordCheckpoint(ctx, m.conn, appliedLSN != m.recordedLSN)
 	m.recordedLSN = appliedLSN
 	m.nextCheckpointRecord = time.Now().Add(min(20*time.Since(start), maxCheckpointRecordInterval))
+	return err
+}
+
+// countSavedRows precedes the first confirmation of a session, so that the report which ends a wait for a copy has its rows.
+func (m *monitor) countSavedRows(ctx context.Context) error {
+	start := time.Now()
+	if start.Before(m.nextSavedRowCount) {
+		return nil
+	}
+	rowCount, err := m.store.ID.EstimateSavedRowCount(ctx, m.conn)
+	if rowCount != nil {
+		m.progress.savedRowCount.Store(*rowCount)
+	}
+	m.nextSavedRowCount = time.Now().Add(max(tableCheckInterval, 100*time.Since(start)))
 	return err
 }
 

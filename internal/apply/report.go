@@ -33,7 +33,7 @@ func (p *statusTracker) getReport() protocol.Report {
 		AppliedLSN: p.applied.Position.LSN, ConfirmedLSN: p.confirmed.lsn, RestartLSN: p.confirmed.restartLSN,
 		Anchor: p.confirmed.anchor, SessionID: p.sessionID, Epoch: int64(p.epoch), VerdictFlushShare: p.flushShare.getShare(),
 		TransactionCount: p.total.TransactionCount, PreparedCount: len(visible.Prepared),
-		OldestPrepared: listPrepared(visible, maxReportedPreparedCount),
+		OldestPrepared: listPrepared(visible, maxReportedPreparedCount), SavedRowCount: p.savedRowCount.Load(),
 	}
 	if p.total.Time != 0 {
 		report.AppliedTime = p.total.Time.ToTime()

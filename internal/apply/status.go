@@ -37,10 +37,11 @@ type checkTimes struct {
 
 // statusTracker is the applier's state as the relay and the metrics see it.
 type statusTracker struct {
-	flushShare   flushShare
-	subscription string
-	replayCount  atomic.Int64
-	copy         copier.Progress
+	flushShare    flushShare
+	subscription  string
+	replayCount   atomic.Int64
+	copy          copier.Progress
+	savedRowCount atomic.Int64
 	// hasManyStagingTables extends a copy until they are dropped, which slows the writers as long as it lasts.
 	hasManyStagingTables atomic.Bool
 	// isRelayStalled reports that the relay of the last receipt receives no WAL.

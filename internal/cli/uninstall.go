@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/cli/writefence"
@@ -47,7 +48,7 @@ func (a *application) newUninstallCommand() *cobra.Command {
 pgfanout on the publisher and on every subscriber. The subscribers keep their rows.
 
 Stop the relays and the appliers first. Nothing is removed while a relay runs, a server is unreachable,
-or a prepared transaction is in doubt.`,
+a prepared transaction is in doubt, or a subscriber has rows in pgfanout.saved_rows.`,
 		Example: "  pgfanout uninstall --dry-run\n  pgfanout uninstall",
 		Args:    cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, _ []string) error {
@@ -166,6 +167,9 @@ func (u *uninstallation) planSubscriber(ctx context.Context, relays *relayset.Se
 	if inspected == nil {
 		return err
 	}
+	if err := requireNoSavedRows(ctx, conn, subscription); err != nil {
+		return err
+	}
 	planned, err := planRelease(ctx, relays, subscription, inspected)
 	if err != nil {
 		return err
@@ -188,6 +192,16 @@ func (u *uninstallation) planSubscriber(ctx context.Context, relays *relayset.Se
 		return released.Store.RemoveSubscription(ctx, slices.Collect(maps.Keys(u.releases)))
 	}, "%s on the subscriber of %s", description, subscription.Name)
 	return nil
+}
+
+// requireNoSavedRows ignores --force, because the rows exist nowhere else.
+func requireNoSavedRows(ctx context.Context, conn *pgx.Conn, subscription *config.Subscription) error {
+	hasRows, err := store.HasSavedRows(ctx, conn)
+	if !hasRows {
+		return err
+	}
+	return fmt.Errorf("the subscriber of %s has rows in pgfanout.saved_rows, which may exist nowhere else; "+
+		"restore or export those that you need, and run there: TRUNCATE pgfanout.saved_rows", subscription.Name)
 }
 
 func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host, cfg *config.Config) error {

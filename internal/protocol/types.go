@@ -154,6 +154,8 @@ type Report struct {
 	OldestPrepared    []PreparedTransaction `json:"oldest_prepared"`
 	CopiedRowCount    int64                 `json:"copied_row_count"`
 	EstimatedRowCount int64                 `json:"estimated_row_count"`
+	// SavedRowCount is the number of the subscription's rows in the subscriber's table pgfanout.saved_rows.
+	SavedRowCount int64 `json:"saved_row_count,omitzero"`
 	CopyRate
 	// Check is nil if the sender has not checked the subscriber.
 	Check *StateCheck `json:"check"`

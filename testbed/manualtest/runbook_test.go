@@ -43,6 +43,13 @@ var scenarios = map[string]func(*scenario) []string{
 		s.causeConflict()
 		return []string{"different (id)=(42)", "missing (id)=(43)"}
 	},
+	"Saved rows": func(s *scenario) []string {
+		s.startUp()
+		s.subscriber.MustExec(s.t, "INSERT INTO orders VALUES (42, 'subscriber')")
+		s.top.MustRunCommand(s.t, "resync", "warehouse", "--table", "public.orders")
+		s.top.RequireConverged(s.t)
+		return []string{"deleted | 42 | subscriber", "SELECT 1\n", "DELETE 1\n"}
+	},
 	"Lost slot":           (*scenario).loseSlot,
 	"Schema change":       func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
 	"Subscriber failover": (*scenario).prepareSubscriberFailover,

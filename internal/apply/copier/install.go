@@ -215,7 +215,7 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Table, rows string) string {
 	history := table.history
 	hasLocalColumns := slices.ContainsFunc(history.LocalColumns, func(name string) bool { return table.source.FindColumn(name) < 0 })
-	generator := target.NewCopyGenerator(destination).WithDefaults(history.DefaultColumns, history.DefaultValues)
+	generator := table.newGenerator(destination)
 	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), destination); {
 	case r.policy.IsInitial && history.IsReplicated && hasLocalColumns && !history.HasPairingConsent:
 		return generator.GetResyncCheckSQL(rows, r.policy.StoreID.GetPairingConsentSQL())
@@ -253,8 +253,7 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	if table.destination == nil {
 		rows = target.NewCopyGenerator(destination).GetConversionSQL(rows)
 	}
-	isForced := r.policy.IsRequested(table.source.Name)
-	statements := target.NewCopyGenerator(destination).ListMergeStatements(rows, parseDefinition(table.plan), isForced)
+	statements := table.newGenerator(destination).ListMergeStatements(rows, r.getMergeOptions(table))
 	if check := r.getPairingCheckSQL(table, destination, rows); check != "" {
 		statements = slices.Insert(statements, 0, check)
 	}

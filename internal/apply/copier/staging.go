@@ -51,6 +51,8 @@ type stagedTable struct {
 	isSuccessor bool
 	history     store.TableHistory // as of GetClaimSQL
 	departure   store.Departure
+	// foreignColumns is as in target.MergeOptions. FindForeignColumns sets it.
+	foreignColumns []int
 	// isRecreated reports that the table has been replaced or unlogged, so the log may lack changes of its keys.
 	isRecreated bool
 	// localPartitions has the conditions of listLocalPartitions. GetClaimSQL sets it.

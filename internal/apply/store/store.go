@@ -33,7 +33,7 @@ import (
 
 // FormatVersion is the value of pgfanout.subscriptions.format_version once this release has opened a
 // subscription. Every earlier version remains readable, and earlier releases refuse this one.
-const FormatVersion = 4
+const FormatVersion = 5
 
 //go:embed migrations functions
 var schemaFiles embed.FS

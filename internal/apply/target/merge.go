@@ -69,12 +69,21 @@ func (t CopyGenerator) GetInsertSQL(rows string) string {
 	}, rows)
 }
 
+// MergeOptions describes the stored rows for ListMergeStatements.
+type MergeOptions struct {
+	Definition *schema.Definition // the publisher's, or nil
+	IsForced   bool
+	Saver      Saver
+	// ForeignColumns lists the published columns whose stored values may not be from that column of the publisher's table.
+	ForeignColumns []int
+}
+
 // ListMergeStatements returns statements for pgfanout.execute_bulk after which the table's rows equal rows. They write
 // only the rows that differ, and keep the unpublished columns of those that remain. They fail if two of rows have the
-// same Key. If no key tells which row keeps an unpublished value, they also fail, or with isForced count the row as
-// new. definition is the publisher's, or nil.
-func (t CopyGenerator) ListMergeStatements(rows string, definition *schema.Definition, isForced bool) []string {
-	return t.ShareRows(func(rows ...string) []string { return newMerge(t, rows[0], definition, isForced).listStatements() }, rows)
+// same Key. If no key tells which row keeps an unpublished value, they also fail, or with IsForced count the row as
+// new. They save each row that has no later version, or that loses a value of ForeignColumns or of a retired field.
+func (t CopyGenerator) ListMergeStatements(rows string, options MergeOptions) []string {
+	return t.ShareRows(func(rows ...string) []string { return newMerge(t, rows[0], options).listStatements() }, rows)
 }
 
 // listPublisherKey returns the columns of the index that is the replica identity of source, or else of its primary key,
@@ -108,15 +117,16 @@ func isPlainUniqueIndex(index schema.Index) bool {
 // merge builds the statements of ListMergeStatements. They call the table t, and the new rows s.
 type merge struct {
 	CopyGenerator
-	source   string // the FROM item s, whose column names differ from any of t
-	isForced bool
+	MergeOptions
+	source string // the FROM item s, whose column names differ from any of t
 	// A stored and a new row are versions of one row if they agree in keyColumns and in extraColumns. The latter are
 	// the rest of the publisher's key. A stored NULL agrees with any value there, because the key has gained that column.
 	keyColumns, extraColumns []int
 }
 
-func newMerge(table CopyGenerator, rows string, definition *schema.Definition, isForced bool) *merge {
-	m := &merge{CopyGenerator: table, isForced: isForced, keyColumns: table.Key}
+func newMerge(table CopyGenerator, rows string, options MergeOptions) *merge {
+	m := &merge{CopyGenerator: table, MergeOptions: options, keyColumns: table.Key}
+	definition := options.Definition
 	m.source = "(SELECT " + table.formatAllColumns("%[1]s AS pgfanout_%[2]d") + " FROM " + rows + " s" + table.formatContextClause() + ") s"
 	switch publisherKey := listPublisherKey(table.Source, definition); {
 	case table.Key == nil:
@@ -136,12 +146,16 @@ func (m *merge) listStatements() (statements []string) {
 	} else if len(m.keyColumns) > 0 {
 		isSameKey = m.formatUnenforcedKeyCondition()
 	}
-	deletion := fmt.Sprintf("DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s WHERE %s)", m.name, m.source, isSameKey)
+	if isOverwritten := m.formatOverwriteCondition(); isSameKey != "" && isOverwritten != "" {
+		statements = append(statements, m.Saver.ListReadStatements(m.Table, fmt.Sprintf("%s t, %s WHERE %s AND (%s)", m.name, m.source, isSameKey, isOverwritten), SaveOverwritten)...)
+	}
+	deletion := m.Saver.ListWriteStatements(m.Table,
+		fmt.Sprintf("DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s WHERE %s) RETURNING %s", m.name, m.source, isSameKey, RowTextSQL), SaveDeleted)
 	insertion := fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s)", m.getInsertPrefix(), m.source, m.name, isSameKey)
 	switch _, identityColumns := m.splitColumns(true); {
 	case m.Key == nil:
 	case !m.HasOtherUniqueIndex && identityColumns == nil:
-		addStatement(deletion)
+		statements = append(statements, deletion...)
 		addStatement(m.buildUpdate(isSameKey, true))
 		addStatement(insertion)
 		return statements
@@ -149,10 +163,10 @@ func (m *merge) listStatements() (statements []string) {
 	case m.triggerKinds&(Insert|Delete) != 0:
 		cause := failure.New(failure.CodeCopyRequired, "rows have exchanged unique values or changed an identity column, so a copy must delete and insert them, "+
 			"which fires the subscriber's DELETE and INSERT triggers").WithTable(m.Source.Name)
-		addStatement(deletion)
+		statements = append(statements, deletion...)
 		statements = append(statements, fmt.Sprintf("SELECT CASE WHEN pgfanout.try_update(%s) THEN true WHEN NOT %t THEN %s END",
-			pg.QuoteLiteral(m.ConfineStatement(m.buildUpdate(isSameKey, true), false)), m.isForced, GetRaiseSQL(cause)))
-		if !m.isForced {
+			pg.QuoteLiteral(m.ConfineStatement(m.buildUpdate(isSameKey, true), false)), m.IsForced, GetRaiseSQL(cause)))
+		if !m.IsForced {
 			addStatement(fmt.Sprintf("SELECT %s FROM %s t, %s WHERE %s AND NOT %s", m.GetRaiseSQL(cause), m.name, m.source, isSameKey, m.formatEquality(identityColumns)))
 			addStatement(insertion)
 			return statements
@@ -162,7 +176,7 @@ func (m *merge) listStatements() (statements []string) {
 	if isSameKey != "" && (len(m.unpublishedColumns) > 0 || m.definition.relation.HasTriggers) {
 		addStatement(m.buildUpdate(isSameKey, !m.HasOtherUniqueIndex))
 	}
-	return append(statements, m.buildReinsertion())
+	return append(statements, m.buildReinsertion(), m.Saver.formatCursorSaving(m.Table, SaveDeleted))
 }
 
 // formatUnenforcedKeyCondition compares keyColumns, for the values that occur once on each side.
@@ -220,7 +234,8 @@ func (m *merge) buildKeyCheck() string {
 }
 
 // buildReinsertion deletes the rows that have no equal in source, and then inserts those of source that
-// had none. Rows are compared by a digest of their text, and duplicates are paired by their ordinals.
+// had none. Rows are compared by a digest of their text, and duplicates are paired by their ordinals. It captures
+// the deleted rows that no key pairs with an inserted one.
 func (m *merge) buildReinsertion() string {
 	const numberedFormat = "MATERIALIZED (SELECT *, pg_catalog.row_number() OVER (PARTITION BY digest) AS ordinal FROM (SELECT %s AS digest FROM %s) q)"
 	const isSameRow = "stored.digest = staged.digest AND stored.ordinal = staged.ordinal"
@@ -232,7 +247,7 @@ func (m *merge) buildReinsertion() string {
 	returned := []string{
 		pg.FormatRowBytes(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")) + " AS key",
 		"pg_catalog.num_nulls(" + cmp.Or(m.formatColumns(m.keyColumns, "t.%[1]s", ", "), "NULL") + ") = 0 AS has_key",
-		m.formatColumns(m.extraColumns, "t.%[1]s AS extra_%[2]d", ", "),
+		m.formatColumns(m.extraColumns, "t.%[1]s AS extra_%[2]d", ", "), RowTextSQL + " AS row_text",
 	}
 	var localValues []string
 	for index, name := range m.unpublishedColumns {
@@ -244,7 +259,10 @@ func (m *merge) buildReinsertion() string {
 		// Counting completes the DELETE before the first INSERT.
 		", missing AS MATERIALIZED (SELECT *, " + pg.FormatRowBytes(m.formatColumns(m.keyColumns, "pgfanout_%[2]d::%[5]s", ", ")) + " AS key FROM staged" +
 		" WHERE (SELECT pg_catalog.count(*) FROM removed) >= 0 AND NOT EXISTS (SELECT FROM stored WHERE " + isSameRow + "))" +
-		m.buildInsertions(values, localValues) + " SELECT (SELECT pg_catalog.count(*) FROM surplus) - (SELECT pg_catalog.count(*) FROM removed)"
+		m.buildInsertions(values, localValues) + " SELECT row_text FROM removed WHERE NOT EXISTS (SELECT FROM paired WHERE key = removed.key AND removed.has_key)" +
+		" UNION ALL SELECT NULL WHERE pg_catalog.set_config('pgfanout.missed_row_count'," +
+		" ((SELECT pg_catalog.count(*) FROM surplus) - (SELECT pg_catalog.count(*) FROM removed))::pg_catalog.text, true) IS NULL"
+	replacement = formatWriteCapture(replacement) + "; SELECT pg_catalog.current_setting('pgfanout.missed_row_count')::pg_catalog.int8"
 	// Unlike a ctid, the digest also selects the version that a concurrent UPDATE of unpublished columns creates.
 	lock := comparison + " SELECT pg_catalog.count(*) FROM (SELECT FROM " + m.name + " t WHERE " +
 		pg.FormatRowDigest(m.formatAllColumns("t.%[1]s")) + " IN (SELECT digest FROM surplus) FOR UPDATE OF t) locked"
@@ -253,23 +271,24 @@ func (m *merge) buildReinsertion() string {
 }
 
 // buildInsertions returns the WITH queries that insert the missing rows, each with the localValues of its removed version.
+// The query paired has the rows with such a version.
 func (m *merge) buildInsertions(values string, localValues []string) string {
+	pairing := `, shared AS MATERIALIZED (SELECT key, pg_catalog.count(*) AS row_count
+			FROM (SELECT key, true FROM removed WHERE has_key UNION ALL SELECT key, false FROM missing) sides(key, is_removed)
+			GROUP BY key HAVING pg_catalog.bool_or(is_removed) AND NOT pg_catalog.bool_and(is_removed))
+		, paired AS MATERIALIZED (SELECT * FROM (SELECT * FROM missing JOIN shared USING (key) WHERE row_count = 2 OFFSET 0) s
+			JOIN removed USING (key) WHERE has_key` + m.formatExtraCondition("extra_%[2]d") + ")"
 	insert := m.getInsertPrefix() + " SELECT " + values + " FROM missing"
 	if len(localValues) == 0 {
-		return ", inserted AS (" + insert + ")"
+		return pairing + ", inserted AS (" + insert + ")"
 	}
 	check := "true"
-	if !m.isForced {
+	if !m.IsForced {
 		cause := failure.New(failure.CodeCopyRequired, "it has no key by which its changed rows could keep the values of its subscriber-only columns")
 		check = fmt.Sprintf(`NOT EXISTS (SELECT FROM (SELECT %s FROM removed LEFT JOIN shared USING (key)
 			WHERE (NOT has_key OR row_count > 2) AND %s AND EXISTS (TABLE missing)) ambiguous)`,
 			m.GetRaiseSQL(cause.WithTable(m.Source.Name)), pg.FormatAnyNotNull(localValues))
 	}
-	return `, shared AS MATERIALIZED (SELECT key, pg_catalog.count(*) AS row_count
-			FROM (SELECT key, true FROM removed WHERE has_key UNION ALL SELECT key, false FROM missing) sides(key, is_removed)
-			GROUP BY key HAVING pg_catalog.bool_or(is_removed) AND NOT pg_catalog.bool_and(is_removed))
-		, paired AS MATERIALIZED (SELECT * FROM (SELECT * FROM missing JOIN shared USING (key) WHERE row_count = 2 OFFSET 0) s
-			JOIN removed USING (key) WHERE has_key` + m.formatExtraCondition("extra_%[2]d") + ")" +
-		", restored AS (" + m.getInsertPrefix(m.unpublishedColumns...) + " SELECT " + joinList(values, strings.Join(localValues, ", ")) + " FROM paired)" +
+	return pairing + ", restored AS (" + m.getInsertPrefix(m.unpublishedColumns...) + " SELECT " + joinList(values, strings.Join(localValues, ", ")) + " FROM paired)" +
 		", inserted AS (" + insert + " WHERE " + check + " AND NOT EXISTS (SELECT FROM paired WHERE key = missing.key))"
 }

@@ -112,7 +112,12 @@ func (t CopyGenerator) GetSavedRowDeletionSQL(rows string, savedColumns []string
 
 // formatLocalValueCondition returns the condition that a row has an unpublished value.
 func (t CopyGenerator) formatLocalValueCondition() string {
-	values := slices.Clone(t.checkedColumns)
+	return t.formatValueCondition(t.checkedColumns)
+}
+
+// formatValueCondition returns the condition that one of columns, which are quoted, has a value that a new row would lack.
+func (t CopyGenerator) formatValueCondition(columns []string) string {
+	values := slices.Clone(columns)
 	for index, name := range values {
 		if constant := t.constantDefaults[name]; constant != "" {
 			values[index] = fmt.Sprintf(`CASE WHEN pg_catalog.concat(%s) COLLATE pg_catalog."C" <> pg_catalog.concat(%s) THEN %[1]s END`, name, constant)

@@ -105,6 +105,7 @@ func newSubscription(slot relaySlot, publisherLSN pg.LSN, maxTimeline pg.Timelin
 		s.TransactionCount = report.TransactionCount
 		s.CopiedRowCount = report.CopiedRowCount
 		s.EstimatedRowCount = report.EstimatedRowCount
+		s.SavedRowCount = report.SavedRowCount
 		s.VerdictFlushShare = report.VerdictFlushShare
 		s.PreparedCount = report.PreparedCount
 		s.Prepared = report.OldestPrepared

@@ -55,7 +55,8 @@ type Subscription struct {
 	CopiedRowCount    int64                          `json:"copied_row_count"`
 	EstimatedRowCount int64                          `json:"estimated_row_count"`
 	protocol.CopyRate
-	HasPendingCopy bool `json:"pending_copy"`
+	HasPendingCopy bool  `json:"pending_copy"`
+	SavedRowCount  int64 `json:"saved_row_count"`
 	// VerdictFlushShare is that of protocol.Report.
 	VerdictFlushShare float64 `json:"verdict_flush_share"`
 	// Failure is the typed form of Error.

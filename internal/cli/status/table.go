@@ -44,6 +44,7 @@ func (r *Report) FormatTable() string {
 	for index := range r.Subscriptions {
 		r.Subscriptions[index].writeProblem(&text, r.Time)
 		r.Subscriptions[index].writeFlushLimit(&text)
+		r.Subscriptions[index].writeSavedRows(&text)
 	}
 	return text.String()
 }
@@ -115,6 +116,13 @@ func (s *Subscription) writeFlushLimit(text *strings.Builder) {
 	if s.State == protocol.StateStreaming && s.VerdictFlushShare >= minLimitingShare {
 		fmt.Fprintf(text, "\n%s: limited by verdict flushes, which take %.0f%% of the time\n", s.Name, 100*s.VerdictFlushShare)
 		text.WriteString("  use a faster disk for the subscriber's WAL, or set coalesce_resolved_prepares = true or two_phase = false\n")
+	}
+}
+
+func (s *Subscription) writeSavedRows(text *strings.Builder) {
+	if s.SavedRowCount > 0 {
+		fmt.Fprintf(text, "\n%s: saved rows: %d\n", s.Name, s.SavedRowCount)
+		text.WriteString("  the subscriber's table pgfanout.saved_rows has what copies have removed; restore the rows that you need, and empty that table\n")
 	}
 }
 
