@@ -116,8 +116,8 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	return err
 }
 
-// prepareBeforePosition prepares transactions ahead of the position, on another connection. The next session adopts
-// them. One that fails here is tried again then.
+// prepareBeforePosition prepares transactions ahead of the position, on another connection. One that fails here is
+// tried again by the next session.
 func (w *copyWriter) prepareBeforePosition(prepares []entry.UnresolvedPrepare) (preparedCount int, err error) {
 	var writer *target.Writer
 	for _, prepare := range prepares {
@@ -129,11 +129,13 @@ func (w *copyWriter) prepareBeforePosition(prepares []entry.UnresolvedPrepare) (
 				return 0, err
 			}
 		}
-		if err = newPartWriter(&entry.Header{}, w.activity).prepareInserts(writer, w.store.ID, prepare.Messages, w.staged); isRejection(err) {
+		var header entry.Header
+		if err = newPartWriter(&header, w.activity).prepareInserts(writer, w.store.ID, prepare.Messages, w.staged); isRejection(err) {
 			break
 		} else if err != nil {
 			return 0, err
 		}
+		w.sequencer.AddEarlyPrepare(&header)
 		preparedCount++
 	}
 	return preparedCount, nil

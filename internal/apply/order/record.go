@@ -151,15 +151,20 @@ func (b *recordBuilder) addEntry(header *entry.Header) {
 	case entry.CommitPrepared, entry.RollbackPrepared:
 		b.removeTransaction(header.PrepareLSN)
 	case entry.Prepare:
-		t := b.table.getTransaction(header.LSN)
-		t.Prepared = Prepared{LSN: header.LSN, GID: header.GID, Time: header.Time}
-		b.table.setRecorded(t, tracked)
-		b.table.setActual(t, prepared)
-		b.hasChanges = true
+		b.trackPrepare(header)
 	case entry.Heartbeat, entry.Copy:
 		b.progress.ResumeLSN = cmp.Or(header.PrepareLSN, header.EndLSN)
 	}
 	b.advancePosition(header)
+}
+
+// trackPrepare records that the subscriber has prepared the transaction of a Prepare entry.
+func (b *recordBuilder) trackPrepare(header *entry.Header) {
+	t := b.table.getTransaction(header.LSN)
+	t.Prepared = Prepared{LSN: header.LSN, GID: header.GID, Time: header.Time}
+	b.table.setRecorded(t, tracked)
+	b.table.setActual(t, prepared)
+	b.hasChanges = true
 }
 
 // removeTransaction records that a transaction, if there is one at lsn, needs no PREPARE or verdict.

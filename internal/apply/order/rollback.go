@@ -95,6 +95,7 @@ func (s *Sequencer) RollBackPreparesToResend(lsns []pg.LSN) error {
 func (s *Sequencer) RollBackPreparesForCopy(unresolved []entry.UnresolvedPrepare) ([]pg.LSN, error) {
 	isKept := map[pg.LSN]bool{}
 	s.resentAfterCopy = nil
+	s.preparedAtCopy = nil
 	s.skippedAtCopy = nil
 	s.copiedTables = s.settings.CopyTables
 	for _, prepare := range unresolved {
@@ -113,6 +114,12 @@ func (s *Sequencer) RollBackPreparesForCopy(unresolved []entry.UnresolvedPrepare
 	return s.resentAfterCopy, s.refuseManualCommits()
 }
 
+// AddEarlyPrepare reports that the EntryWriter has prepared a transaction that RollBackPreparesForCopy has returned. The record
+// of the Copy entry tracks it, because Recover rolls back a released one, after the copy has made later commits visible.
+func (s *Sequencer) AddEarlyPrepare(header *entry.Header) {
+	s.preparedAtCopy = append(s.preparedAtCopy, *header)
+}
+
 // WasCopyBlocked reports whether an attempt at the pending copies has waited for a prepared transaction.
 func (s *Sequencer) WasCopyBlocked() bool { return s.memory.wasCopyBlocked }
 
@@ -128,6 +135,9 @@ func (s *Sequencer) recordCopy() {
 	}
 	for _, lsn := range s.resentAfterCopy {
 		s.table.setRecorded(s.table.getTransaction(lsn), released)
+	}
+	for index := range s.preparedAtCopy {
+		s.trackPrepare(&s.preparedAtCopy[index])
 	}
 	for index, t := range skippedTransactions {
 		if s.recordSkip(t); s.skippedAtCopy[index].Effect != entry.PrepareUnaffected {

@@ -95,6 +95,7 @@ type Sequencer struct {
 	resolvedLSNs    []pg.LSN // ascending; has the contended transactions that this session defers
 	lockedLSN       pg.LSN   // of the last PREPARE that was applied alone and not in doubt
 	resentAfterCopy []pg.LSN
+	preparedAtCopy  []entry.Header // the members of resentAfterCopy that precede the commit of the Copy entry
 	skippedAtCopy   []entry.UnresolvedPrepare
 	copiedTables    []entry.PendingCopy // of the current Copy entry
 	bufferedSize    int                 // of all bufferedEntry values

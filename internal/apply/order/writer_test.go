@@ -164,11 +164,40 @@ func (w *modelWriter) WriteChanges(current Entry) error {
 }
 
 func (w *modelWriter) writeCopy(header *entry.Header) error {
-	if _, err := w.sequencer.RollBackPreparesForCopy(w.stream.listUnresolved(header.EndLSN)); err != nil {
+	resentLSNs, err := w.sequencer.RollBackPreparesForCopy(w.stream.listUnresolved(header.EndLSN))
+	if err != nil {
 		return err
+	}
+	for _, lsn := range resentLSNs {
+		if err = w.prepareEarly(w.log.getEntry(lsn)); err != nil {
+			return err
+		}
 	}
 	w.sequencer.SetSettings(Settings{Generation: 1, IsTwoPhase: true})
 	return w.writeAlone(header, lockSet(w.random.IntN(2)), true)
+}
+
+// prepareEarly prepares a transaction before the current Copy entry, unless it needs a row or a lock of that entry.
+func (w *modelWriter) prepareEarly(prepare *streamEntry) error {
+	needsCopy := func(write rowWrite) bool {
+		return write.exclusiveLocks != 0 || write.row == rejectedRow || w.subscriber.versions[write.row] != write.expectedVersion || w.subscriber.rowLocks[write.row] != nil
+	}
+	isRejected := len(w.subscriber.prepared) >= w.subscriber.maxPreparedCount
+	if isRejected || w.sequencer.WasCopyBlocked() || prepare.ddlLocks != 0 || prepare.requiresCopy || slices.ContainsFunc(prepare.writes, needsCopy) {
+		return nil
+	}
+	copyTransaction := w.alone
+	w.alone, w.buffered = &modelTransaction{prepare: new(prepare.Header)}, []*streamEntry{prepare}
+	w.planBuffered(w.alone)
+	err := w.writeAlone(&prepare.Header, 0, false)
+	if err == nil {
+		err = w.PrepareChanges()
+	}
+	if err == nil {
+		w.sequencer.AddEarlyPrepare(&prepare.Header)
+		w.alone = copyTransaction
+	}
+	return err
 }
 
 // writeAlone locks one table after another, as DDL does, and then writes the rows.
