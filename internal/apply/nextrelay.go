@@ -30,7 +30,7 @@ func (a *applier) isNextRelayAhead(ctx context.Context) bool {
 	defer cancel()
 	status, err := client.GetStatus(ctx)
 	applied, _ := a.progress.getApplied()
-	return err == nil && status.Relay.FloorLSN <= applied.lsn && applied.lsn < status.Relay.EndLSN
+	return err == nil && status.Relay.Epoch >= a.progress.getFollowedEpoch().Epoch && status.Relay.FloorLSN <= applied.lsn && applied.lsn < status.Relay.EndLSN
 }
 
 func (a *applier) connectRelay() error {
@@ -67,7 +67,7 @@ func (s *session) continueStream(cause error) (*protocol.Stream, error) {
 	s.progress.renewSessionID()
 	s.switchRelay()
 	s.streamStartLSN = state.Position.LSN
-	stream, err := s.relay.getClient().OpenStream(s.group.ctx, newStreamRequest(s.subscription, state, prepares, s.progress.getSessionID()))
+	stream, err := s.requestStream(newStreamRequest(s.subscription, state, prepares, s.progress.getSessionID()))
 	if err != nil && !protocol.HasCode(err, protocol.CodeRewind) {
 		return nil, err
 	}

@@ -83,7 +83,7 @@ func readRelayStatus(ctx context.Context, client *protocol.Client) (*protocol.St
 	return client.GetStatus(ctx)
 }
 
-// isRelayLeading reports whether other can serve the slot, and has a later timeline than current or WAL that current does not receive.
+// isRelayLeading reports whether other can serve the slot, and has a higher rank than current or WAL that current does not receive.
 func isRelayLeading(other, current *protocol.Status, slotName string) bool {
 	if other.Relay.State != protocol.RelayStreaming || other.Relay.BootstrapID != current.Relay.BootstrapID {
 		return false
@@ -92,8 +92,8 @@ func isRelayLeading(other, current *protocol.Status, slotName string) bool {
 	canServeSlot := slices.ContainsFunc(other.Slots, func(slot protocol.SlotStatus) bool {
 		return slot.Name == slotName && (other.Relay.FloorLSN <= slot.RestartLSN || slot.RestartLSN == 0)
 	})
-	if other.Relay.Timeline != current.Relay.Timeline {
-		return canServeSlot && other.Relay.Timeline > current.Relay.Timeline
+	if order := other.Relay.GetRank().Compare(current.Relay.GetRank()); order != 0 {
+		return canServeSlot && order > 0
 	}
 	return canServeSlot && current.Relay.State == protocol.RelayStalled && other.Relay.EndLSN > current.Relay.EndLSN
 }

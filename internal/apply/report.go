@@ -31,7 +31,7 @@ func (p *statusTracker) getReport() protocol.Report {
 	report := protocol.Report{
 		Subscription: p.subscription, Generation: p.info.Generation, State: protocol.StateStreaming,
 		AppliedLSN: p.applied.Position.LSN, ConfirmedLSN: p.confirmed.lsn, RestartLSN: p.confirmed.restartLSN,
-		Anchor: p.confirmed.anchor, SessionID: p.sessionID, Epoch: int64(p.epoch), VerdictFlushShare: p.flushShare.getShare(),
+		Anchor: p.confirmed.anchor, SessionID: p.sessionID, FollowedEpoch: p.followedEpoch, Epoch: int64(p.epoch), VerdictFlushShare: p.flushShare.getShare(),
 		TransactionCount: p.total.TransactionCount, PreparedCount: len(visible.Prepared),
 		OldestPrepared: listPrepared(visible, maxReportedPreparedCount), SavedRowCount: p.savedRowCount.Load(),
 	}

@@ -185,6 +185,11 @@ func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (*recoveredStat
 	if err != nil {
 		return nil, err
 	}
+	followedEpoch, err := subscriberStore.ReadFollowedEpoch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.progress.setFollowedEpoch(followedEpoch)
 	s.sequencer = recovered.sequencer
 	if recovered.state.Generation == 0 {
 		s.replays.replayed = order.LSNRange{}
@@ -221,7 +226,7 @@ func (s *session) openStream(state *order.State, tablePositions []protocol.Table
 	}
 	s.streamStartLSN = state.Position.LSN
 	// The stream closes with the session. Closing it earlier would count as a failure of the relay.
-	stream, err := s.relay.getClient().OpenStream(s.group.ctx, request)
+	stream, err := s.requestStream(request)
 	if err != nil {
 		if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && refusal.Code == protocol.CodeRewind {
 			err = s.sequencer.RewindPosition(refusal.LSN)

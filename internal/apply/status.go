@@ -76,6 +76,7 @@ type statusTracker struct {
 	missingRows     *problem // set by fileChecker
 	checkTimes      checkTimes
 	hasSeveralHosts bool
+	followedEpoch   protocol.FollowedEpoch
 	lossReport      error // a relay's answer that the slot is lost
 }
 

@@ -56,6 +56,15 @@ func planRelease(ctx context.Context, relays *relayset.Set, subscription *config
 	return &release{Maintenance: maintenance, name: subscription.Name, relays: relays, pending: pending}, nil
 }
 
+// resetSlot tells the relay which primary the subscriber has followed, because a reset on a former one abandons that primary.
+func (r *release) resetSlot(ctx context.Context) (err error) {
+	request := protocol.ResetRequest{SlotRequest: protocol.SlotRequest{Subscription: r.name}, Position: r.State.Position}
+	if request.FollowedEpoch, err = r.Store.ReadFollowedEpoch(ctx); err != nil {
+		return err
+	}
+	return r.relays.SelectCurrent(ctx).CallAny(func(client *protocol.Client) error { return client.ResetSlot(ctx, request) })
+}
+
 // requireVerdicts returns an error that lists the transactions in doubt, if there are any.
 func (r *release) requireVerdicts() error {
 	var text strings.Builder

@@ -57,7 +57,7 @@ func resyncSubscription(ctx context.Context, output console, cfg *config.Config,
 	if err := released.requireUnpromotedTargets(ctx); err != nil && !isForced {
 		return fmt.Errorf("%w; a copy would erase them, so nothing was changed; pass --force to erase them", err)
 	}
-	if err := relays.CallAny(func(client *protocol.Client) error { return client.ResetSlot(ctx, subscription.Name) }); err != nil {
+	if err := released.resetSlot(ctx); err != nil {
 		return fmt.Errorf("reset the slot: %w\nif the reset has taken effect nevertheless, the subscription is lost until the command succeeds", err)
 	}
 	released.isCopyNext = true

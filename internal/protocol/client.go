@@ -69,8 +69,8 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 }
 
 // ResetSlot replaces a slot with its next generation, which awaits the initial copy.
-func (c *Client) ResetSlot(ctx context.Context, name string) error {
-	return c.call(ctx, slotRequestTimeout, http.MethodPost, PathResetSlot, SlotRequest{Subscription: name}, &struct{}{})
+func (c *Client) ResetSlot(ctx context.Context, request ResetRequest) error {
+	return c.call(ctx, slotRequestTimeout, http.MethodPost, PathResetSlot, request, &struct{}{})
 }
 
 // DropSlot removes a slot. It succeeds if there is none.

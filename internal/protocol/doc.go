@@ -27,7 +27,7 @@ const (
 	PathReport    = "/" + Version + "/report" // Report
 	PathData      = "/" + Version + "/data"   // the checkpoint and the log, in the format of package peer
 	PathStatus    = "/" + Version + "/status"
-	PathResetSlot = "/" + Version + "/slot/reset" // SlotRequest
+	PathResetSlot = "/" + Version + "/slot/reset" // ResetRequest
 	PathDropSlot  = "/" + Version + "/slot/drop"  // SlotRequest
 	PathStandby   = "/" + Version + "/standby"    // SlotRequest
 )

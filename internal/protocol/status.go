@@ -54,12 +54,14 @@ type RelayStatus struct {
 	// Incarnation is that of the primary against whose WAL the change log and the slots have been
 	// checked, or zero. Only that server's LSNs are comparable with those of this status.
 	Incarnation pg.Incarnation `json:"incarnation,omitzero"`
-	// AcceptedIncarnation is that of a former primary which an operator has chosen, or zero.
-	AcceptedIncarnation pg.Incarnation `json:"accepted_incarnation,omitzero"`
+	// Epoch is that of the primary from which the relay has its change log, and MaxEpoch the highest that it knows.
+	Epoch    pg.PublisherEpoch `json:"epoch,omitzero"`
+	MaxEpoch pg.PublisherEpoch `json:"max_epoch,omitzero"`
 	// FormerPrimaries lists the primaries whose history the relay has left.
 	FormerPrimaries []PrimaryID `json:"former_primaries,omitempty"`
 	// PublisherIncarnation is that of the last primary that the relay has seen, or zero.
-	PublisherIncarnation pg.Incarnation `json:"publisher_incarnation,omitzero"`
+	PublisherIncarnation pg.Incarnation    `json:"publisher_incarnation,omitzero"`
+	PublisherEpoch       pg.PublisherEpoch `json:"publisher_epoch,omitzero"`
 	// PublisherLSN is the end of the publisher's flushed WAL, as observed PublisherAge ago.
 	PublisherLSN pg.LSN        `json:"publisher_lsn"`
 	PublisherAge time.Duration `json:"publisher_age_nanoseconds"`

@@ -67,7 +67,8 @@ type StreamRequest struct {
 	// Generation is 0 if the subscriber has no position, which requests the initial copy.
 	Generation Generation `json:"generation"`
 	// Position is the stored position. The stream starts with the first entry that ends after it.
-	Position pg.Position `json:"position"`
+	Position      pg.Position   `json:"position"`
+	FollowedEpoch FollowedEpoch `json:"followed_epoch,omitzero"`
 	// SessionID is repeated in the reports that descend from Position.
 	SessionID SessionID `json:"session_id,string"`
 	// PreparesToResend lists Prepare entries below Position that the relay sends before all others.
@@ -96,6 +97,8 @@ type StreamInfo struct {
 	SystemID   pg.SystemID `json:"system_id,string"`
 	Encoding   string      `json:"encoding"` // the publisher's server_encoding
 	IsTwoPhase bool        `json:"two_phase"`
+	// FollowedEpoch replaces that of the request.
+	FollowedEpoch FollowedEpoch `json:"followed_epoch,omitzero"`
 	// ResolvedLSNs lists those of StreamRequest.ContendedLSNs whose verdicts are in the change log.
 	ResolvedLSNs []pg.LSN `json:"resolved_lsns,omitzero"`
 	// ReleasedLSN is the position below which the slot has given up its Prepare entries at a limit.
@@ -109,7 +112,7 @@ type LogRequest struct {
 	After pg.LSN `json:"after"`
 }
 
-// SlotRequest names the slot to reset or drop.
+// SlotRequest names a slot.
 type SlotRequest struct {
 	Subscription string `json:"subscription"`
 }
@@ -133,7 +136,8 @@ type Report struct {
 	Anchor pg.Anchor `json:"anchor,omitzero"`
 	// SessionID must be that of a StreamRequest that the relay has admitted to its current change log.
 	// Otherwise the relay discards the report's positions, which may be of another history.
-	SessionID SessionID `json:"session_id,string"`
+	SessionID     SessionID     `json:"session_id,string"`
+	FollowedEpoch FollowedEpoch `json:"followed_epoch,omitzero"`
 	// Epoch is the one that the applier has stored in its database, or 0 before that. See PrimaryRequest.Epoch.
 	Epoch int64 `json:"epoch,string,omitzero"`
 	// RestartLSN is the oldest position that the applier may still request; 0 leaves the slot's

@@ -65,7 +65,7 @@ func Connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sqlconn.ConnectPrimary(ctx, sqlconn.SplitHosts(parsed))
+	return sqlconn.ConnectPrimary(ctx, sqlconn.SplitHosts(parsed), epochExpression)
 }
 
 // ParseHosts returns the hosts of dsn in their order.

@@ -24,6 +24,7 @@ type HostStatus struct {
 	SegmentSize  int64
 	MajorVersion int
 	IsPrimary    bool
+	Epoch        pg.PublisherEpoch
 	Timeline     pg.TimelineID // 0 on a standby
 	FlushLSN     pg.LSN        // 0 on a standby
 	// ReplayLSN is the end of the WAL that the host has replayed. It stays constant after a promotion.
@@ -41,6 +42,11 @@ func (s HostStatus) GetIncarnation() pg.Incarnation {
 	return pg.Incarnation{SystemID: s.SystemID, Timeline: s.Timeline, StartTime: s.StartTime}
 }
 
+// GetRank returns the rank of a primary.
+func (s HostStatus) GetRank() pg.PrimaryRank {
+	return pg.PrimaryRank{Epoch: s.Epoch, Timeline: s.Timeline}
+}
+
 // ReadHostStatus returns the status of conn's server.
 func ReadHostStatus(ctx context.Context, conn *pgx.Conn) (HostStatus, error) {
 	const query = `
@@ -51,14 +57,14 @@ func ReadHostStatus(ctx context.Context, conn *pgx.Conn) (HostStatus, error) {
 			current_setting('max_slot_wal_keep_size') <> '-1', current_setting('synchronous_standby_names'),
 			coalesce(current_setting('idle_replication_slot_timeout', true), '0') <> '0', pg_postmaster_start_time(),
 			pg_size_bytes(current_setting('wal_segment_size')), current_setting('server_version_num')::int / 10000,
-			pg_size_bytes(current_setting('max_slot_wal_keep_size'))
+			pg_size_bytes(current_setting('max_slot_wal_keep_size')), ` + epochExpression + `
 		FROM pg_is_in_recovery() is_standby`
 	var status HostStatus
 	var systemID int64 // negative from 2038 on
 	var startTime time.Time
 	err := conn.QueryRow(ctx, query).Scan(&systemID, &status.Database, &status.IsPrimary, &status.Timeline,
 		&status.FlushLSN, &status.ReplayLSN, &status.RedoLSN, &status.HasSlotLimit, &status.SynchronousStandbyNames,
-		&status.HasIdleSlotTimeout, &startTime, &status.SegmentSize, &status.MajorVersion, &status.SlotLimit)
+		&status.HasIdleSlotTimeout, &startTime, &status.SegmentSize, &status.MajorVersion, &status.SlotLimit, &status.Epoch)
 	if err != nil {
 		return HostStatus{}, fmt.Errorf("read the server's status: %w", err)
 	}

@@ -100,7 +100,7 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 			"snapshot":  getError(client.OpenSnapshot(ctx, protocol.SnapshotRequest{Subscription: "other"})),
 			"range":     getError(client.ReadRange(ctx, protocol.RangeRequest{Subscription: "other"}, nil)),
 			"report":    getError(client.SendReport(ctx, protocol.Report{Subscription: "other", Generation: otherGeneration, RestartLSN: 1 << 60, ConfirmedLSN: 1 << 60})),
-			"reset":     client.ResetSlot(ctx, "other"),
+			"reset":     client.ResetSlot(ctx, newResetRequest("other")),
 			"adopt":     getError(client.AdoptSlot(ctx, protocol.AdoptRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"verdicts":  getError(client.GetVerdicts(ctx, protocol.VerdictRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"baseline":  getError(client.DescribeBaseline(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
@@ -128,7 +128,7 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 	if len(ownStatus.Slots) != 1 || ownStatus.Slots[0].Name != "own" {
 		t.Errorf("slots in a subscription's status: expected only its own, actual %+v", ownStatus.Slots)
 	}
-	requireNoError(t, own.ResetSlot(ctx, "own"))
+	requireNoError(t, own.ResetSlot(ctx, newResetRequest("own")))
 	status, err := operator.GetStatus(ctx)
 	requireNoError(t, err)
 	other := status.Slots[0]

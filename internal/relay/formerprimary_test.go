@@ -50,7 +50,11 @@ func TestOnlyTheOperatorAcceptsAFormerPrimary(t *testing.T) {
 		return strings.Contains(status.Slots[0].LostReason, "former primary")
 	})
 
-	requireCode(t, "resync with the credential of a subscription", protocol.CodeForbidden, own.ResetSlot(t.Context(), "own"))
-	waitUntil(t, func(ctx context.Context) error { return operator.ResetSlot(ctx, "own") })
-	requireNoError(t, own.ResetSlot(t.Context(), "own"))
+	requireCode(t, "resync with the credential of a subscription", protocol.CodeForbidden, own.ResetSlot(t.Context(), newResetRequest("own")))
+	waitUntil(t, func(ctx context.Context) error { return operator.ResetSlot(ctx, newResetRequest("own")) })
+	requireNoError(t, own.ResetSlot(t.Context(), newResetRequest("own")))
+}
+
+func newResetRequest(name string) protocol.ResetRequest {
+	return protocol.ResetRequest{SlotRequest: protocol.SlotRequest{Subscription: name}}
 }

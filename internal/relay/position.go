@@ -149,16 +149,20 @@ func (s *subscriptionStream) checkPosition(ctx context.Context, options stream.O
 // checkTimeline refuses a subscriber that has followed a later timeline, unless an operator has abandoned that.
 func (s *subscriptionStream) checkTimeline() error {
 	metadata := s.store.GetMetadata()
-	timeline := metadata.History.GetTimeline()
-	subscriberTimeline := max(s.request.Position.Timeline, s.request.Position.Anchor.Timeline)
-	if subscriberTimeline <= timeline || metadata.AcceptedIncarnation.Timeline == timeline {
-		return nil
+	rank := pg.PrimaryRank{Epoch: metadata.Epoch, Timeline: metadata.History.GetTimeline()}
+	if subscriberRank := s.request.FollowedEpoch.GetRank(metadata.SystemID, s.request.Position); subscriberRank.IsAbove(rank) {
+		return s.newRankError("on "+subscriberRank.String(), "on "+rank.String())
 	}
-	err := fmt.Errorf("the subscriber is on timeline %d, but the primary of relay %s is on timeline %d", subscriberTimeline, s.name, timeline)
-	if s.isCurrent(s.log) {
-		return unknownTimelineError{err}
+	return nil
+}
+
+// getFollowedEpoch returns protocol.StreamInfo.FollowedEpoch. A position on an abandoned timeline keeps the epoch of that timeline.
+func (s *subscriptionStream) getFollowedEpoch() protocol.FollowedEpoch {
+	metadata := s.store.GetMetadata()
+	if s.request.FollowedEpoch.GetRank(metadata.SystemID, s.request.Position).Timeline > metadata.History.GetTimeline() {
+		return s.request.FollowedEpoch
 	}
-	return err
+	return protocol.NewFollowedEpoch(metadata.SystemID, metadata.Epoch)
 }
 
 // findSharedLSN returns an LSN between the subscriber's anchor and its position, up to which this

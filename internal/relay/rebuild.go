@@ -189,7 +189,7 @@ func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, sourc
 			return err
 		}
 	}
-	if err := p.store.AddFormerPrimaries(primary, source.Status.FormerPrimaries, source.Status.AcceptedIncarnation); err != nil {
+	if err := p.store.AddFormerPrimaries(primary, source.Status.FormerPrimaries); err != nil {
 		return err
 	}
 	openBody := func(ctx context.Context) (io.ReadCloser, error) { return source.OpenData(ctx, p.getMaxLogSize()) }

@@ -22,7 +22,7 @@ const (
 	maxTemporaryRefusalAge = 10 * time.Second
 )
 
-// unknownTimelineError reports a subscriber that is on a later timeline than the primary. Either the
+// unknownTimelineError reports a subscriber that is on a later timeline or epoch than the primary. Either the
 // relay has yet to find a promoted standby, or the publisher was restored to an earlier timeline.
 type unknownTimelineError struct{ error }
 
@@ -116,8 +116,7 @@ func (r *relay) isServed(current slot.Slot) bool {
 // addUnrecordedLoss returns the slot as lost, for display, if nothing can be applied until resync.
 func (r *relay) addUnrecordedLoss(current slot.Slot) slot.Slot {
 	if former := r.findSoleFormerPrimary(); former != nil && current.IsRetainingLog() {
-		return current.MarkLost(fmt.Sprintf("the only reachable primary is %s, a former primary on timeline %d; "+
-			"its successor continues the slot if it returns before a resync, which abandons the successor's commits", former.Host, former.Incarnation.Timeline), 0)
+		return current.MarkLost(fmt.Sprintf("the only reachable primary is %s, a former primary on %s; %s", former.Host, former.Status.GetRank(), abandonmentNotice), 0)
 	}
 	if reason := r.refusals.findLossReason(current, time.Now()); reason != "" && !r.isServed(current) {
 		return current.MarkLost(reason, 0)
@@ -132,7 +131,12 @@ func (r *relay) addUnrecordedLoss(current slot.Slot) slot.Slot {
 func (r *relay) findSoleFormerPrimary() *hosts.FormerPrimaryError {
 	former := r.hosts.FindFormerPrimary()
 	for _, peer := range r.peers.ListPeers() {
-		if former != nil && peer.IsStreaming(r.store.GetMetadata().BootstrapID) && !peer.IsFollowing(former.Incarnation) {
+		// The primary of a later epoch can have another bootstrap.
+		bootstrapID := r.store.GetMetadata().BootstrapID
+		if former != nil && peer.Status.Epoch > former.Status.Epoch {
+			bootstrapID = peer.Status.BootstrapID
+		}
+		if former != nil && peer.IsStreaming(bootstrapID) && !peer.IsFollowing(former.Status.GetIncarnation()) {
 			return nil
 		}
 	}

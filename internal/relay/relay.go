@@ -130,7 +130,7 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	}
 	r.slots = slotstore.New(r.hosts, r.store, filesystem, filepath.Join(settings.DataDirectory, slotsFile), logger)
 	r.historyChecker = historyChecker{store: r.store, slots: r.slots, hosts: r.hosts, health: &r.health}
-	r.supervisor = streamSupervisor{config: watcher, slots: r.slots, peers: r.peers, streams: &r.streams, health: &r.health, hosts: r.hosts}
+	r.supervisor = streamSupervisor{config: watcher, slots: r.slots, peers: r.peers, streams: &r.streams, health: &r.health, hosts: r.hosts, store: r.store}
 	return r, nil
 }
 
@@ -222,21 +222,4 @@ func (r *relay) checkHostStatus(status publisher.HostStatus) error {
 	}
 	return fmt.Errorf("expected system identifier %d and database OID %d, actual %d and %d; correct publisher.dsn, or empty %s to start again",
 		metadata.SystemID, metadata.Database, status.SystemID, status.Database, r.settings.DataDirectory)
-}
-
-// acceptFormerPrimary abandons the commits that former lacks.
-func (r *relay) acceptFormerPrimary(former *hosts.FormerPrimaryError) error {
-	r.logger.Warn("following a former primary, as resync requested", "host", former.Host, "timeline", former.Incarnation.Timeline)
-	return r.store.AcceptFormerPrimary(former.Incarnation)
-}
-
-func (r *relay) pollPeers(ctx context.Context) error {
-	var problems []error
-	for _, peer := range r.peers.Poll(ctx) {
-		problems = append(problems, peer.Err)
-		if former := r.hosts.FindFormerPrimary(); former != nil && peer.Status.AcceptedIncarnation == former.Incarnation {
-			problems = append(problems, r.acceptFormerPrimary(former))
-		}
-	}
-	return errors.Join(problems...)
 }

@@ -56,7 +56,7 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathPreview:      s.newPreviewHandler(),
 		"POST " + protocol.PathLog:          s.handleLog,
 		"POST " + protocol.PathReport:       s.handleReport,
-		"POST " + protocol.PathResetSlot:    s.newSlotHandler(s.administrator.resetSlot),
+		"POST " + protocol.PathResetSlot:    s.handleReset,
 		"POST " + protocol.PathDropSlot:     s.newSlotHandler(s.administrator.dropSlot),
 		"POST " + protocol.PathStandby:      s.newSlotHandler(s.administrator.checkStandby),
 		"POST " + protocol.PathAdoptSlot:    newOperationHandler(s, operation.adoptSlot),
@@ -141,6 +141,15 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request,
 	local := s.getRelayStatus()
 	receipt := protocol.ReportReceipt{Time: readClock(), PreviewXIDs: s.listPreviewXIDs(), RelayStall: local.DescribeStall()}
 	protocol.WriteResponse(writer, receipt, convertLostError(s.administrator.acceptReport(request.Context(), report)))
+	return nil
+}
+
+func (s *server) handleReset(writer http.ResponseWriter, request *http.Request, sender caller) error {
+	var body protocol.ResetRequest
+	if err := sender.readSlotRequest(request, maxSmallRequestSize, &body, &body.Subscription); err != nil {
+		return err
+	}
+	protocol.WriteResponse(writer, struct{}{}, s.administrator.resetSlot(request.Context(), &body, sender))
 	return nil
 }
 

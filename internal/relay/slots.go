@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -13,10 +12,8 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/protocol/credential"
 	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/hosts"
-	"pgfanout/internal/relay/peers"
 )
 
 // refreshTimeout limits the time for which an applier's request waits for the publisher, when the
@@ -53,43 +50,21 @@ func (a slotAdministrator) acceptReport(ctx context.Context, report protocol.Rep
 	}
 	// The report of a lost slot lists its in-doubt transactions.
 	a.slots.RecordReport(report)
-	if report.Generation == 0 {
+	if report.Generation == 0 || a.checkEpoch(report.FollowedEpoch) != nil {
 		return nil
 	}
 	return a.checkSlot(ctx, report.Subscription, int64(report.Generation), report.AppliedLSN)
 }
 
-func (a slotAdministrator) resetSlot(ctx context.Context, name string, sender caller) error {
+func (a slotAdministrator) resetSlot(ctx context.Context, request *protocol.ResetRequest, sender caller) error {
+	name := request.Subscription
 	_ = a.config.reloadFile() // the periodic reload logs a failure
 	subscription, err := a.config.findSubscription(name)
 	if err != nil {
 		return err
 	}
-	if former := a.findSoleFormerPrimary(); former != nil {
-		// abandonSuccessor is durable, so a refusal must precede it.
-		err := a.hosts.UseFormerPrimary(ctx, former, func(ctx context.Context, conn *pgx.Conn) error {
-			return sqlconn.RequireSynchronousStandby(ctx, conn, "publisher")
-		})
-		if err != nil {
-			return fmt.Errorf("publisher %s is a former primary: %w", former.Host, err)
-		}
-		if err := a.abandonSuccessor(former, sender); err != nil {
-			return err
-		}
-	}
-	if err := a.waitForCurrentPrimary(ctx); err != nil {
+	if err := a.choosePrimary(ctx, request, sender); err != nil {
 		return err
-	}
-	if err := a.checkStandby(ctx, name, sender); err != nil {
-		return err
-	}
-	// A peer that has followed a successor learns of the operator's choice from this relay.
-	primary := a.hosts.GetLastPrimary()
-	hasSuccessor := slices.ContainsFunc(a.peers.ListPeers(), func(peer peers.Peer) bool { return peer.Status.Timeline > primary.Status.Timeline })
-	if incarnation := primary.Status.GetIncarnation(); hasSuccessor && incarnation != a.store.GetMetadata().AcceptedIncarnation {
-		if err := a.abandonSuccessor(&hosts.FormerPrimaryError{Host: primary.Host.String(), Incarnation: incarnation}, sender); err != nil {
-			return err
-		}
 	}
 	next, err := a.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) {
 		current.Publications = subscription.Publications
@@ -100,15 +75,6 @@ func (a slotAdministrator) resetSlot(ctx context.Context, name string, sender ca
 		a.logger.Info("slot reset", "subscription", name, "generation", next.Generation)
 	}
 	return err
-}
-
-// abandonSuccessor follows a former primary. That affects every subscription, so the credential of one does not permit it.
-func (a slotAdministrator) abandonSuccessor(former *hosts.FormerPrimaryError, sender caller) error {
-	if sender.requireRole(credential.RoleOperator) != nil {
-		return protocol.NewError(protocol.CodeForbidden, "publisher %s is a former primary, and a resync would abandon the commits of its successor for all subscriptions; "+
-			"start the successor, or run resync with the operator's credential", former.Host)
-	}
-	return a.acceptFormerPrimary(former)
 }
 
 // checkStandby implements protocol.Client.CheckStandby.
@@ -138,10 +104,10 @@ func (a slotAdministrator) waitForCurrentPrimary(ctx context.Context) error {
 	if err := a.hosts.WaitForPrimary(ctx); err != nil {
 		return err
 	}
-	timeline := a.hosts.GetLastPrimary().Status.Timeline
+	rank := a.hosts.GetLastPrimary().Status.GetRank()
 	for _, peer := range a.peers.ListPeers() {
-		if peer.IsStreaming(a.store.GetMetadata().BootstrapID) && peer.Status.Incarnation.Timeline > timeline {
-			return fmt.Errorf("relay %s follows a former primary on timeline %d, and relay %s its successor", a.name, timeline, peer.Name)
+		if peer.IsStreaming(a.store.GetMetadata().BootstrapID) && peer.Status.GetIncarnationRank().IsAbove(rank) {
+			return fmt.Errorf("relay %s follows a former primary on %s, and relay %s its successor", a.name, rank, peer.Name)
 		}
 	}
 	return nil

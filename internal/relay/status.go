@@ -29,7 +29,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		Name: r.name, State: current.state, NeedsRebuild: current.needsRebuild, BootstrapID: metadata.BootstrapID, SystemID: metadata.SystemID,
 		PublisherLSN: primary.Status.FlushLSN, CheckpointLSN: r.store.GetCheckpoint().LSN, OldestActiveLSN: metadata.OldestActive.LSN,
 		MaxLogSize: r.getMaxLogSize(), MaxSlotLag: int64(r.config.getConfig().MaxSlotLag),
-		AcceptedIncarnation: metadata.AcceptedIncarnation, FormerPrimaries: metadata.FormerPrimaries,
+		Epoch: metadata.Epoch, MaxEpoch: metadata.MaxEpoch, FormerPrimaries: metadata.FormerPrimaries,
 		Database: metadata.Database, PrimaryCheckAge: time.Since(primaryCheckTime),
 	}
 	if current.err != nil {
@@ -37,6 +37,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 	}
 	if !primary.ObservedAt.IsZero() {
 		status.PublisherIncarnation = primary.Status.GetIncarnation()
+		status.PublisherEpoch = primary.Status.Epoch
 		status.PublisherAge = time.Since(primary.ObservedAt)
 	}
 	if log := r.store.GetLog(); log != nil {
@@ -48,7 +49,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		if r.slots.GetIncarnation() == metadata.Incarnation && !current.needsRebuild {
 			status.Incarnation = metadata.Incarnation
 		}
-		if end.Timeline >= primary.Status.Timeline {
+		if !primary.Status.GetRank().IsAbove(status.GetRank()) {
 			status.PublisherLSN = max(status.PublisherLSN, end.LSN)
 		}
 	}

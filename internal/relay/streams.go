@@ -12,10 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/slotstore"
@@ -112,6 +114,7 @@ type streamSupervisor struct {
 	streams *streamRegistry
 	health  *health
 	hosts   *hosts.Monitor
+	store   *datastore.Store
 }
 
 func (s streamSupervisor) superviseStreams(context.Context) error {
@@ -179,8 +182,9 @@ func (s streamSupervisor) findLossOnPeer(name string, generation int64) error {
 	if _, err := s.hosts.GetPrimary(); err == nil {
 		return nil
 	}
+	rank := pg.PrimaryRank{Epoch: s.store.GetMetadata().Epoch, Timeline: s.slots.GetIncarnation().Timeline}
 	for _, peer := range s.peers.ListPeers() {
-		if found := peer.FindSlot(name, generation); found.IsLossStored && peer.Status.Incarnation.Timeline >= s.slots.GetIncarnation().Timeline {
+		if found := peer.FindSlot(name, generation); found.IsLossStored && !rank.IsAbove(peer.Status.GetIncarnationRank()) {
 			return &slot.LostError{Name: name, Reason: found.LostReason, LSN: found.LostLSN}
 		}
 	}

@@ -58,6 +58,9 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 		return err
 	}
 	opened := &subscriptionStream{relay: s.relay, subscription: subscription, request: request, log: s.waitForLog(ctx), generation: int64(request.Generation)}
+	if err := s.checkEpoch(request.FollowedEpoch); err != nil {
+		return err
+	}
 	// A lost slot is reported even without a log, because a bootstrap can wait for minutes.
 	if opened.generation != 0 {
 		if err := s.administrator.checkSlot(ctx, subscription.Name, opened.generation, request.Position.LSN); err != nil {
@@ -93,7 +96,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 			Generation: protocol.Generation(opened.generation), SystemID: opened.log.GetEnd().SystemID,
 			Encoding: opened.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase, Anchor: opened.findMissingAnchor(ctx),
 			ResolvedLSNs: slices.DeleteFunc(request.ContendedLSNs, func(lsn pg.LSN) bool { return !opened.log.HasVerdict(lsn) }),
-			ReleasedLSN:  getReleasedLSN(s.slots.GetSlot(subscription.Name)),
+			ReleasedLSN:  getReleasedLSN(s.slots.GetSlot(subscription.Name)), FollowedEpoch: opened.getFollowedEpoch(),
 		})
 	}
 	if err == nil {

@@ -6,6 +6,6 @@
 
 **Cause.** `pollPeers` takes over a peer's `AcceptedIncarnation` only if `FindFormerPrimary` has a result, and it has none while the successor answers.
 
-**Status.** Open. Removing the abandoned host from `publisher.dsn` before its relay starts prevents it.
+**Fix.** See [the publisher's epoch](../decisions/publisher-epoch.md).
 
 **Test.** `testbed/bugs/failover/returning_relay_follows_abandoned_successor.sh`.

@@ -1,7 +1,6 @@
 package sqlconn
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +21,7 @@ const otherHostsTimeout = time.Second
 // timeline of pg_control_checkpoint lags behind a promotion.
 const TimelineExpression = `('x' || left(pg_walfile_name(pg_current_wal_insert_lsn() + 1), 8))::bit(32)::int8`
 
-const timelineKey = "timeline"
+const rankKey = "rank"
 
 // SplitHosts returns a configuration for each host of connConfig, in their order and without
 // target_session_attrs.
@@ -47,9 +46,9 @@ func SplitHosts(connConfig *pgx.ConnConfig) []*pgx.ConnConfig {
 	return hosts
 }
 
-// ConnectPrimary connects to the first of the primaries with the highest timeline. target_session_attrs
-// would accept a former primary that has been restarted after a failover.
-func ConnectPrimary(ctx context.Context, hosts []*pgx.ConnConfig) (*pgx.Conn, error) {
+// ConnectPrimary connects to the first of the primaries with the highest rank, whose epoch is the value of epochExpression.
+// target_session_attrs would accept a former primary that has been restarted after a failover.
+func ConnectPrimary(ctx context.Context, hosts []*pgx.ConnConfig, epochExpression string) (*pgx.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conns := make([]*pgx.Conn, len(hosts))
@@ -57,7 +56,7 @@ func ConnectPrimary(ctx context.Context, hosts []*pgx.ConnConfig) (*pgx.Conn, er
 	var goroutines sync.WaitGroup
 	for index, host := range hosts {
 		goroutines.Go(func() {
-			conns[index], problems[index] = connectIfPrimary(ctx, host)
+			conns[index], problems[index] = connectIfPrimary(ctx, host, epochExpression)
 			if problems[index] == nil {
 				time.AfterFunc(otherHostsTimeout, cancel)
 			}
@@ -68,7 +67,7 @@ func ConnectPrimary(ctx context.Context, hosts []*pgx.ConnConfig) (*pgx.Conn, er
 	if len(conns) == 0 {
 		return nil, errors.Join(problems...)
 	}
-	latest := slices.MaxFunc(conns, func(a, b *pgx.Conn) int { return cmp.Compare(GetTimeline(a), GetTimeline(b)) })
+	latest := slices.MaxFunc(conns, func(a, b *pgx.Conn) int { return getRank(a).Compare(getRank(b)) })
 	for _, conn := range conns {
 		if conn != latest {
 			Close(conn)
@@ -77,26 +76,28 @@ func ConnectPrimary(ctx context.Context, hosts []*pgx.ConnConfig) (*pgx.Conn, er
 	return latest, nil
 }
 
-func connectIfPrimary(ctx context.Context, host *pgx.ConnConfig) (*pgx.Conn, error) {
+func connectIfPrimary(ctx context.Context, host *pgx.ConnConfig, epochExpression string) (*pgx.Conn, error) {
 	conn, err := connectHost(ctx, host)
 	if err != nil {
 		return nil, err
 	}
-	var timeline pg.TimelineID
-	err = conn.QueryRow(ctx, `SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE `+TimelineExpression+` END`).Scan(&timeline)
-	if err == nil && timeline == 0 {
+	var rank pg.PrimaryRank
+	err = conn.QueryRow(ctx, `SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE `+TimelineExpression+` END, `+epochExpression).Scan(&rank.Timeline, &rank.Epoch)
+	if err == nil && rank.Timeline == 0 {
 		err = errors.New("the server is a standby")
 	}
 	if err != nil {
 		Close(conn)
 		return nil, fmt.Errorf("host %s port %d: %w", host.Host, host.Port, err)
 	}
-	conn.PgConn().CustomData()[timelineKey] = timeline
+	conn.PgConn().CustomData()[rankKey] = rank
 	return conn, nil
 }
 
 // GetTimeline returns the timeline of a connection that ConnectPrimary has chosen, or else 0.
-func GetTimeline(conn *pgx.Conn) pg.TimelineID {
-	timeline, _ := conn.PgConn().CustomData()[timelineKey].(pg.TimelineID)
-	return timeline
+func GetTimeline(conn *pgx.Conn) pg.TimelineID { return getRank(conn).Timeline }
+
+func getRank(conn *pgx.Conn) pg.PrimaryRank {
+	rank, _ := conn.PgConn().CustomData()[rankKey].(pg.PrimaryRank)
+	return rank
 }

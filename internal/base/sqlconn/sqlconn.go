@@ -65,7 +65,7 @@ func connectSubscriber(ctx context.Context, connConfig *pgx.ConnConfig) (conn *p
 	ctx, cancel := context.WithTimeout(ctx, max(ConnectTimeout, connConfig.ConnectTimeout))
 	defer cancel()
 	if hosts := SplitHosts(connConfig); len(hosts) > 1 {
-		conn, err = ConnectPrimary(ctx, hosts)
+		conn, err = ConnectPrimary(ctx, hosts, "0")
 	} else {
 		conn, err = connectHost(ctx, connConfig)
 	}

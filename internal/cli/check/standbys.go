@@ -54,10 +54,10 @@ func (c *checker) checkOtherHost(ctx context.Context, host *publisher.Host, prim
 			primary.SystemID, primary.Database, status.SystemID, status.Database, remedy), "")
 		return nil
 	case !status.IsPrimary || status.GetIncarnation() == primary.GetIncarnation():
-	case status.Timeline == primary.Timeline:
+	case status.GetRank() == primary.GetRank():
 		c.addFinding(SeverityError, fmt.Sprintf("it is a second primary on timeline %d, and a relay may follow either; %s", status.Timeline, remedy), "")
 	default:
-		c.addFinding(SeverityWarning, fmt.Sprintf("it is a former primary on timeline %d, whose commits are not replicated; %s", status.Timeline, remedy), "")
+		c.addFinding(SeverityWarning, fmt.Sprintf("it is a former primary on %s, whose commits are not replicated; %s", status.GetRank(), remedy), "")
 	}
 	findings, err := publisher.Check(ctx, conn)
 	if err != nil {

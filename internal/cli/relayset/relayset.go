@@ -35,6 +35,31 @@ func New(cfg *config.Config, identity credential.Identity) (*Set, error) {
 // SelectRelay returns a set that shares the client of the relay whose status has the given index in GetStatuses.
 func (s *Set) SelectRelay(index int) *Set { return &Set{clients: s.clients[index : index+1]} }
 
+// SelectCurrent returns a set that omits the relays which do not answer, or whose primary that of a streaming relay has
+// replaced. If no relay is streaming, it returns s.
+func (s *Set) SelectCurrent(ctx context.Context) *Set {
+	if len(s.clients) < 2 {
+		return s
+	}
+	statuses, _ := s.GetStatuses(ctx)
+	var maxRank pg.PrimaryRank
+	for _, status := range statuses {
+		if status != nil && status.Relay.State == protocol.RelayStreaming && status.Relay.GetRank().IsAbove(maxRank) {
+			maxRank = status.Relay.GetRank()
+		}
+	}
+	if maxRank == (pg.PrimaryRank{}) {
+		return s
+	}
+	current := &Set{}
+	for index, status := range statuses {
+		if status != nil && !maxRank.IsAbove(status.Relay.GetRank()) {
+			current.clients = append(current.clients, s.clients[index])
+		}
+	}
+	return current
+}
+
 // CheckPosition returns nil if a relay would admit an applier at exactly that position.
 func (s *Set) CheckPosition(ctx context.Context, subscription string, generation protocol.Generation, position pg.Position) error {
 	request := protocol.PositionRequest{SlotRequest: protocol.SlotRequest{Subscription: subscription}, Generation: generation, Position: position}

@@ -27,8 +27,8 @@ type waitPosition struct {
 	primary publisher.HostStatus
 	// requiresCurrentPrimary requires that observation to have been valid at since or later.
 	requiresCurrentPrimary bool
-	// maxTimeline is the highest on which any relay has seen a primary.
-	maxTimeline pg.TimelineID
+	// maxRank is the highest of a primary that any relay has seen.
+	maxRank pg.PrimaryRank
 	// since follows every command, such as resync, whose effect the wait must include.
 	since time.Time
 }
@@ -56,16 +56,16 @@ func (s *Subscription) checkApplied(expected waitPosition) error {
 	}
 }
 
-// followsFormerPrimary reports whether the slot's relay has an earlier timeline than maxTimeline that no operator has chosen.
-func (s relaySlot) followsFormerPrimary(maxTimeline pg.TimelineID) bool {
-	return s.relay.Incarnation.Timeline < maxTimeline && s.relay.Incarnation != s.relay.AcceptedIncarnation
+// followsFormerPrimary reports whether the slot's relay has a primary below maxRank.
+func (s relaySlot) followsFormerPrimary(maxRank pg.PrimaryRank) bool {
+	return maxRank.IsAbove(s.relay.GetIncarnationRank())
 }
 
 // hasHistory reports whether the slot's LSNs are those of the expected primary, and that is not a former one.
 func (s relaySlot) hasHistory(expected waitPosition) bool {
 	relay := s.relay
 	switch {
-	case s.followsFormerPrimary(expected.maxTimeline):
+	case s.followsFormerPrimary(expected.maxRank):
 		return false
 	case expected.primary.IsPrimary:
 		return relay.Incarnation == expected.primary.GetIncarnation() && relay.Database == expected.primary.Database

@@ -13,11 +13,11 @@ func TestFormerPrimaryHasAppliedNothingUntilItIsAccepted(t *testing.T) {
 	former := publisher.HostStatus{IsPrimary: true, Timeline: 1}
 	for _, test := range []struct {
 		maxTimeline pg.TimelineID
-		accepted    pg.Incarnation
+		epoch       pg.PublisherEpoch
 		expected    bool
-	}{{1, pg.Incarnation{}, true}, {2, pg.Incarnation{}, false}, {2, former.GetIncarnation(), true}} {
-		view := relaySlot{relay: &protocol.RelayStatus{Incarnation: former.GetIncarnation(), AcceptedIncarnation: test.accepted}}
-		if actual := view.hasHistory(waitPosition{primary: former, maxTimeline: test.maxTimeline}); actual != test.expected {
+	}{{1, 0, true}, {2, 0, false}, {2, 1, true}} {
+		view := relaySlot{relay: &protocol.RelayStatus{Incarnation: former.GetIncarnation(), Epoch: test.epoch}}
+		if actual := view.hasHistory(waitPosition{primary: former, maxRank: pg.PrimaryRank{Timeline: test.maxTimeline}}); actual != test.expected {
 			t.Errorf("%+v: actual %t", test, actual)
 		}
 	}

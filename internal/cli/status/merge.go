@@ -61,7 +61,7 @@ func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Tim
 	for _, configured := range cfg.Subscriptions {
 		subscription := Subscription{Name: configured.Name, State: protocol.StateDisconnected, IsConfigured: true}
 		if slot, isKnown := slots[configured.Name]; isKnown {
-			subscription = newSubscription(slot, publisherLSN, report.getMaxTimeline(), now)
+			subscription = newSubscription(slot, publisherLSN, report.getMaxRank(), now)
 		} else if slices.ContainsFunc(report.Relays, func(relay Relay) bool { return relay.State != RelayUnreachable }) {
 			subscription.Error = "no relay knows this subscription: add it to the relays' configuration file"
 		} else {
@@ -71,7 +71,7 @@ func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Tim
 		delete(slots, configured.Name)
 	}
 	for _, name := range slices.Sorted(maps.Keys(slots)) {
-		report.Subscriptions = append(report.Subscriptions, newSubscription(slots[name], publisherLSN, report.getMaxTimeline(), now))
+		report.Subscriptions = append(report.Subscriptions, newSubscription(slots[name], publisherLSN, report.getMaxRank(), now))
 	}
 	for index := range report.Subscriptions {
 		subscription := &report.Subscriptions[index]
@@ -81,7 +81,7 @@ func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Tim
 	return report
 }
 
-func newSubscription(slot relaySlot, publisherLSN pg.LSN, maxTimeline pg.TimelineID, now time.Time) Subscription {
+func newSubscription(slot relaySlot, publisherLSN pg.LSN, maxRank pg.PrimaryRank, now time.Time) Subscription {
 	s := Subscription{
 		Name: slot.Name, State: slot.State, Generation: slot.Generation, Relay: slot.relay.Name, view: slot, IsConfigured: slot.IsConfigured,
 		AppliedLSN: slot.AppliedLSN, ConfirmedLSN: slot.ConfirmedLSN, RestartLSN: slot.RestartLSN, LagBytes: slot.LagBytes,
@@ -125,10 +125,10 @@ func newSubscription(slot relaySlot, publisherLSN pg.LSN, maxTimeline pg.Timelin
 		s.State = protocol.StateDisconnected
 		s.Failure = failure.New(failure.CodeRelayStalled, "%s", slot.relay.DescribeStall())
 		s.Error = s.Failure.Cause
-	case s.GetHealth() == Healthy && slot.followsFormerPrimary(maxTimeline):
+	case s.GetHealth() == Healthy && slot.followsFormerPrimary(maxRank):
 		s.State = protocol.StateDisconnected
-		s.Failure = failure.New(failure.CodeRelayStalled, "relay %s follows a former primary on timeline %d, and another relay has seen timeline %d",
-			slot.relay.Name, slot.relay.Incarnation.Timeline, maxTimeline)
+		s.Failure = failure.New(failure.CodeRelayStalled, "relay %s follows a former primary on %s, and another relay has seen %s",
+			slot.relay.Name, slot.relay.GetIncarnationRank(), maxRank)
 		s.Error = s.Failure.Cause
 	case s.State == protocol.StateDisconnected && s.Error == "":
 		s.Error = describeDisconnection(slot)

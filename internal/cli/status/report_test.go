@@ -59,16 +59,16 @@ func TestMergeSelectsTheMostAccurateView(t *testing.T) {
 
 func TestSubscriptionOfAFormerPrimaryIsDisconnected(t *testing.T) {
 	former, current := pg.Incarnation{Timeline: 1}, pg.Incarnation{Timeline: 2}
-	for accepted, expected := range map[pg.Incarnation]protocol.State{{}: protocol.StateDisconnected, former: protocol.StateStreaming} {
+	for epoch, expected := range map[pg.PublisherEpoch]protocol.State{0: protocol.StateDisconnected, 1: protocol.StateStreaming} {
 		report := mergeStatuses(testConfig, []*protocol.Status{
 			{Relay: protocol.RelayStatus{Name: "relay1", State: protocol.RelayStreaming, Incarnation: current, PublisherIncarnation: current}},
 			{
-				Relay: protocol.RelayStatus{Name: "relay2", State: protocol.RelayStreaming, Incarnation: former, PublisherIncarnation: former, AcceptedIncarnation: accepted},
+				Relay: protocol.RelayStatus{Name: "relay2", State: protocol.RelayStreaming, Incarnation: former, PublisherIncarnation: former, Epoch: epoch, PublisherEpoch: epoch},
 				Slots: []protocol.SlotStatus{newSlot(protocol.StateStreaming, 4000, &protocol.Report{})},
 			},
 		}, testTime)
 		if actual := report.Subscriptions[0].State; actual != expected {
-			t.Errorf("accepted incarnation %v: expected state %s, actual %s", accepted, expected, actual)
+			t.Errorf("epoch %d: expected state %s, actual %s", epoch, expected, actual)
 		}
 	}
 }

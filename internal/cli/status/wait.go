@@ -3,7 +3,6 @@ package status
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -81,10 +80,8 @@ func (c *Collector) PinPublisher(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	c.isPrimaryPinned = true
-	report := c.Collect(ctx)
-	isAccepted := slices.ContainsFunc(report.Relays, func(relay Relay) bool { return relay.AcceptedIncarnation == c.primary.GetIncarnation() })
-	if timeline := report.getMaxTimeline(); timeline > c.primary.Timeline && !isAccepted {
-		return fmt.Errorf("the publisher that answered is a former primary: expected timeline %d, actual %d; run the command again when the primary is reachable", timeline, c.primary.Timeline)
+	if rank := c.Collect(ctx).getMaxRank(); rank.IsAbove(c.primary.GetRank()) {
+		return fmt.Errorf("the publisher that answered is a former primary: expected %s, actual %s; run the command again when the primary is reachable", rank, c.primary.GetRank())
 	}
 	return nil
 }
@@ -97,11 +94,13 @@ func (c *Collector) readPrimary(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-func (r *Report) getMaxTimeline() (timeline pg.TimelineID) {
+func (r *Report) getMaxRank() (maxRank pg.PrimaryRank) {
 	for _, relay := range r.Relays {
-		timeline = max(timeline, relay.PublisherIncarnation.Timeline)
+		if rank := relay.GetPublisherRank(); rank.IsAbove(maxRank) {
+			maxRank = rank
+		}
 	}
-	return timeline
+	return maxRank
 }
 
 // waitForPosition periodically calls readPublisher, which may change *lsn.
@@ -114,7 +113,7 @@ func (c *Collector) waitForPosition(ctx context.Context, lsn *pg.LSN, readPublis
 		// A request that ctx cancelled would misreport its relay as unreachable.
 		report := c.Collect(context.WithoutCancel(ctx))
 		pending := c.findPending(report, waitPosition{
-			lsn: *lsn, primary: c.primary, requiresCurrentPrimary: c.RequiresCurrentPrimary, maxTimeline: report.getMaxTimeline(), since: c.firstWaitTime,
+			lsn: *lsn, primary: c.primary, requiresCurrentPrimary: c.RequiresCurrentPrimary, maxRank: report.getMaxRank(), since: c.firstWaitTime,
 		})
 		interval := pollInterval
 		if pending == nil {

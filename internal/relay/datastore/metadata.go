@@ -40,10 +40,11 @@ type Metadata struct {
 	// Incarnation and Host are those of the last primary whose WAL was found to contain the data.
 	Incarnation pg.Incarnation `json:"incarnation"`
 	Host        string         `json:"host"`
-	// FormerPrimaries lists the primaries whose history the relay has left.
+	// FormerPrimaries lists the primaries of Epoch whose history the relay has left.
 	FormerPrimaries []PrimaryID `json:"former_primaries"`
-	// AcceptedIncarnation is that of a former primary which an operator has chosen, or zero.
-	AcceptedIncarnation pg.Incarnation `json:"accepted_incarnation"`
+	// Epoch is that of Incarnation, and MaxEpoch the highest that any host or peer has had. Epoch <= MaxEpoch.
+	Epoch    pg.PublisherEpoch `json:"epoch,omitzero"`
+	MaxEpoch pg.PublisherEpoch `json:"max_epoch,omitzero"`
 }
 
 // raiseOldestActive keeps the recent values, and the last one that is valid at each checkpoint.

@@ -6,6 +6,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/relay/statefile"
 )
 
 const maxFormerPrimaryCount = 32
@@ -26,19 +27,42 @@ func (s *Store) IsFollowing(primary hosts.Primary) bool {
 // one's commits, so only an operator can choose it.
 func (s *Store) IsFormerPrimary(primary hosts.Primary) bool {
 	m := s.GetMetadata()
-	if incarnation := primary.Status.GetIncarnation(); incarnation == m.Incarnation || incarnation == m.AcceptedIncarnation {
+	switch status := primary.Status; {
+	case status.GetIncarnation() == m.Incarnation:
+		return m.Epoch < m.MaxEpoch
+	case status.Epoch < m.MaxEpoch:
+		return true
+	case status.Epoch > m.Epoch:
 		return false
+	default:
+		return status.Timeline < m.History.GetTimeline() || slices.Contains(m.FormerPrimaries, newPrimaryID(primary))
 	}
-	return primary.Status.Timeline < m.History.GetTimeline() || slices.Contains(m.FormerPrimaries, newPrimaryID(primary))
 }
 
-// AcceptFormerPrimary durably permits the relay to follow a former primary.
-func (s *Store) AcceptFormerPrimary(incarnation pg.Incarnation) error {
-	return s.updateMetadata(func(metadata *Metadata) { metadata.AcceptedIncarnation = incarnation })
+// RecordEpoch records that a server has epoch. incarnation is zero unless that server is known to be a primary.
+// The epoch takes effect even if it cannot be written, because its server or a peer repeats it after a restart.
+func (s *Store) RecordEpoch(epoch pg.PublisherEpoch, incarnation pg.Incarnation) {
+	isNew := func(m Metadata) bool {
+		return m.SystemID != 0 && (epoch > m.MaxEpoch || epoch > m.Epoch && incarnation == m.Incarnation && incarnation != pg.Incarnation{})
+	}
+	if !isNew(s.GetMetadata()) {
+		return
+	}
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	s.mutex.Lock()
+	s.metadata.MaxEpoch = max(s.metadata.MaxEpoch, epoch)
+	if isNew(s.metadata) {
+		s.metadata.Epoch, s.metadata.FormerPrimaries = epoch, nil
+	}
+	s.mutex.Unlock()
+	if err := statefile.Save(s.options.FS, s.getPath(metadataFile), s.GetMetadata()); err != nil {
+		s.options.Logger.Error("cannot store the publisher's epoch; it is kept in memory", "epoch", epoch, "error", err)
+	}
 }
 
 // AddFormerPrimaries durably takes over what a peer that follows primary knows about the others.
-func (s *Store) AddFormerPrimaries(primary hosts.Primary, ids []PrimaryID, accepted pg.Incarnation) error {
+func (s *Store) AddFormerPrimaries(primary hosts.Primary, ids []PrimaryID) error {
 	if len(ids) == 0 {
 		return nil
 	}
@@ -47,9 +71,6 @@ func (s *Store) AddFormerPrimaries(primary hosts.Primary, ids []PrimaryID, accep
 			if id != newPrimaryID(primary) && !slices.Contains(metadata.FormerPrimaries, id) {
 				metadata.FormerPrimaries = append(slices.Clip(metadata.FormerPrimaries), id)
 			}
-		}
-		if accepted == primary.Status.GetIncarnation() {
-			metadata.AcceptedIncarnation = accepted
 		}
 	})
 }
@@ -64,12 +85,13 @@ func (m *Metadata) setPrimary(primary hosts.Primary, hasErased bool) {
 		former = append(former[max(0, len(former)+1-maxFormerPrimaryCount):], previous)
 	}
 	m.FormerPrimaries = slices.DeleteFunc(former, func(id PrimaryID) bool { return id == next })
-	switch {
-	case previous == next && m.AcceptedIncarnation != pg.Incarnation{}:
-		m.AcceptedIncarnation = incarnation // a peer that was down still learns of the choice
-	case m.AcceptedIncarnation != incarnation:
-		m.AcceptedIncarnation = pg.Incarnation{}
+	if primary.Status.Epoch > m.Epoch {
+		m.FormerPrimaries = nil // a later promotion can repeat the timeline of an abandoned server on its host
 	}
+	if primary.Status.Epoch > m.Epoch || incarnation != m.Incarnation {
+		m.Epoch = primary.Status.Epoch
+	}
+	m.MaxEpoch = max(m.MaxEpoch, m.Epoch)
 	m.History = primary.History
 	m.Incarnation = incarnation
 	m.Host = next.Host

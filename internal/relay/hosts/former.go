@@ -7,9 +7,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"pgfanout/internal/base/pg"
-	"pgfanout/internal/publisher"
 )
 
 // primaryAbsenceTimeout is the time without a primary after which a former one counts as its replacement.
@@ -17,16 +14,14 @@ const primaryAbsenceTimeout = 5 * time.Second
 
 // FormerPrimaryError reports a host that accepts writes, although another primary has replaced it.
 type FormerPrimaryError struct {
-	Host        string
-	Incarnation pg.Incarnation
-	host        *publisher.Host
+	Primary
 }
 
 func (e *FormerPrimaryError) Error() string {
-	return fmt.Sprintf("it is a former primary on timeline %d, which lacks the commits of its successor", e.Incarnation.Timeline)
+	return fmt.Sprintf("it is a former primary on %s, which lacks the commits of its successor", e.Status.GetRank())
 }
 
-// FindFormerPrimary returns the reachable former primary with the highest timeline, if no other primary has
+// FindFormerPrimary returns the reachable former primary with the highest rank, if no other primary has
 // been reachable for primaryAbsenceTimeout. Otherwise it returns nil.
 func (m *Monitor) FindFormerPrimary() *FormerPrimaryError {
 	m.mutex.Lock()
@@ -40,14 +35,19 @@ func (m *Monitor) FindFormerPrimary() *FormerPrimaryError {
 		switch {
 		case w.isPrimary():
 			return nil
-		case isFormer && (latest == nil || former.Incarnation.Timeline > latest.Incarnation.Timeline):
+		case isFormer && (latest == nil || former.Status.GetRank().IsAbove(latest.Status.GetRank())):
 			latest = former
 		}
 	}
 	return latest
 }
 
-// UseFormerPrimary is UsePrimary for a result of FindFormerPrimary, which the relay does not follow.
-func (m *Monitor) UseFormerPrimary(ctx context.Context, former *FormerPrimaryError, operation func(context.Context, *pgx.Conn) error) error {
-	return m.control.runOperation(ctx, former.host, operation)
+// UseFormerPrimary is UsePrimary for a primary that the relay need not follow. It fails if that server has restarted.
+func (m *Monitor) UseFormerPrimary(ctx context.Context, former Primary, operation func(context.Context, *pgx.Conn) error) error {
+	return m.control.runOperation(ctx, former.Host, func(ctx context.Context, conn *pgx.Conn) error {
+		if err := m.control.checkIncarnation(ctx, conn, former); err != nil {
+			return err
+		}
+		return operation(ctx, conn)
+	})
 }

@@ -31,7 +31,7 @@ type refusedHostError struct{ error }
 // unreadablePrimaryError reports a primary whose timeline history cannot be read.
 type unreadablePrimaryError struct {
 	error
-	timeline pg.TimelineID
+	rank pg.PrimaryRank
 }
 
 // Options configures a Monitor. The functions are called from several goroutines.
@@ -46,6 +46,8 @@ type Options struct {
 
 // Data is the relay's data, as far as it determines the choice of a primary and the WAL to retain.
 type Data interface {
+	// RecordEpoch records the epoch of a primary.
+	RecordEpoch(epoch pg.PublisherEpoch, incarnation pg.Incarnation)
 	// IsFormerPrimary reports whether another primary has replaced primary.
 	IsFormerPrimary(primary Primary) bool
 	// IsFollowing reports whether the data has been checked against the WAL of primary.
@@ -112,7 +114,7 @@ func (m *Monitor) Run(ctx context.Context) {
 // Close closes the control connection.
 func (m *Monitor) Close() { m.control.close() }
 
-// GetPrimary returns the reachable primary with the highest timeline, unless that is a former primary.
+// GetPrimary returns the reachable primary with the highest rank, unless that is a former primary.
 func (m *Monitor) GetPrimary() (Primary, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -127,7 +129,7 @@ func (m *Monitor) GetPrimary() (Primary, error) {
 		case w.host == m.lastPrimary.Host && w.status.IsPrimary && w.status.GetIncarnation() == m.lastPrimary.Status.GetIncarnation():
 			return m.lastPrimary, nil
 		case w.status.IsPrimary:
-			problems = append(problems, fmt.Errorf("publisher %s is a former primary on timeline %d", w.host, w.status.Timeline))
+			problems = append(problems, fmt.Errorf("publisher %s is a former primary on %s", w.host, w.status.GetRank()))
 		default:
 			problems = append(problems, fmt.Errorf("publisher %s is a standby; publisher.dsn must list the primary", w.host))
 		}
@@ -140,7 +142,7 @@ func (m *Monitor) GetPrimary() (Primary, error) {
 func (m *Monitor) requireNoSuccessor() error {
 	for _, w := range m.watchers {
 		unreadable, isUnreadable := errors.AsType[unreadablePrimaryError](w.err)
-		if errors.Is(w.err, ErrNotContacted) || isUnreadable && unreadable.timeline > m.lastPrimary.Status.Timeline {
+		if errors.Is(w.err, ErrNotContacted) || isUnreadable && unreadable.rank.IsAbove(m.lastPrimary.Status.GetRank()) {
 			return fmt.Errorf("publisher %s: %w", w.host, w.err)
 		}
 	}
@@ -185,7 +187,7 @@ func (m *Monitor) GetLastPrimary() Primary {
 }
 
 // CheckPrimary returns an error if the relay must stop receiving WAL from primary: another host has
-// been promoted, or the host has restarted, is shutting down and waits for its walsenders, or no longer has
+// been promoted or chosen, or the host has restarted, is shutting down and waits for its walsenders, or no longer has
 // the database. The WAL stream belongs to no database, and would outlast it.
 func (m *Monitor) CheckPrimary(primary Primary) error {
 	m.mutex.Lock()
@@ -195,7 +197,8 @@ func (m *Monitor) CheckPrimary(primary Primary) error {
 	}
 	err := m.findWatcher(primary.Host).err
 	_, isRefused := errors.AsType[refusedHostError](err)
-	if isRefused || sqlconn.HasErrorCode(err, sqlconn.CodeCannotConnectNow) || sqlconn.HasErrorCode(err, codeMissingDatabase) {
+	_, isFormer := errors.AsType[*FormerPrimaryError](err)
+	if isRefused || isFormer || sqlconn.HasErrorCode(err, sqlconn.CodeCannotConnectNow) || sqlconn.HasErrorCode(err, codeMissingDatabase) {
 		return err
 	}
 	return m.requireNoSuccessor()

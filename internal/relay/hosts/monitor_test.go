@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher"
 )
 
@@ -55,6 +54,17 @@ func TestHighestTimelineIsThePrimary(t *testing.T) {
 	}
 }
 
+func TestEpochPrecedesTimeline(t *testing.T) {
+	monitor := newTestMonitor(t)
+	recordStatus(monitor, 2, publisher.HostStatus{})
+	abandoned := recordStatus(monitor, 0, publisher.HostStatus{IsPrimary: true, Timeline: 2})
+	chosen := recordStatus(monitor, 1, publisher.HostStatus{IsPrimary: true, Epoch: 1, Timeline: 1})
+	recordStatus(monitor, 0, abandoned.Status)
+	if actual, err := monitor.GetPrimary(); err != nil || actual.Host != chosen.Host {
+		t.Errorf("expected %s, actual %s, error %v", chosen.Host, actual.Host, err)
+	}
+}
+
 func TestRestartOutdatesAnObservation(t *testing.T) {
 	monitor := newTestMonitor(t)
 	beforeRestart := recordStatus(monitor, 0, publisher.HostStatus{IsPrimary: true, Timeline: 1, StartTime: 1})
@@ -67,9 +77,9 @@ func TestRestartOutdatesAnObservation(t *testing.T) {
 func TestFormerPrimaryIsReportedOnlyWithoutItsSuccessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		monitor := newTestMonitor(t)
-		expected := &FormerPrimaryError{Incarnation: pg.Incarnation{Timeline: 2}}
+		expected := &FormerPrimaryError{Primary{Status: publisher.HostStatus{Timeline: 2}}}
 		monitor.watchers[0].err = expected
-		monitor.watchers[1].err = &FormerPrimaryError{Incarnation: pg.Incarnation{Timeline: 1}}
+		monitor.watchers[1].err = &FormerPrimaryError{Primary{Status: publisher.HostStatus{Timeline: 1}}}
 		if actual := monitor.FindFormerPrimary(); actual != nil {
 			t.Errorf("before the timeout: %v", actual)
 		}

@@ -86,14 +86,15 @@ func (w *watcher) observeHost(ctx context.Context, conn *pgx.Conn) (Primary, err
 	if w.historyIncarnation != status.GetIncarnation() {
 		history, err := w.host.ReadHistory(ctx, status.Timeline)
 		if err != nil {
-			return observed, unreadablePrimaryError{error: err, timeline: status.Timeline}
+			return observed, unreadablePrimaryError{error: err, rank: status.GetRank()}
 		}
 		w.history = history
 		w.historyIncarnation = status.GetIncarnation()
 	}
 	observed.History = w.history
+	w.monitor.options.Data.RecordEpoch(status.Epoch, status.GetIncarnation())
 	if w.monitor.options.Data.IsFormerPrimary(observed) {
-		return observed, &FormerPrimaryError{Host: w.host.String(), Incarnation: status.GetIncarnation(), host: w.host}
+		return observed, &FormerPrimaryError{Primary: observed}
 	}
 	return observed, nil
 }
@@ -111,7 +112,7 @@ func (w *watcher) recordObservation(observed Primary) {
 		w.readOnlyAt = observed.ObservedAt
 	}
 	last := m.lastPrimary
-	if w.isPrimary() && (observed.Status.Timeline > last.Status.Timeline || last.Host == w.host || !m.findWatcher(last.Host).isPrimary()) {
+	if w.isPrimary() && (observed.Status.GetRank().IsAbove(last.Status.GetRank()) || last.Host == w.host || !m.findWatcher(last.Host).isPrimary()) {
 		m.lastPrimary = observed
 	}
 }

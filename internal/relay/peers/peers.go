@@ -41,7 +41,7 @@ type Peer struct {
 const maxPublisherAge = 450 * time.Millisecond
 
 func isAhead(status, other protocol.RelayStatus) bool {
-	return cmp.Or(cmp.Compare(status.Timeline, other.Timeline), cmp.Compare(status.EndLSN, other.EndLSN)) > 0
+	return cmp.Or(status.GetRank().Compare(other.GetRank()), cmp.Compare(status.EndLSN, other.EndLSN)) > 0
 }
 
 // measureLead sets Lead from the previous observation of the same peer.

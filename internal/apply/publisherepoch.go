@@ -1,0 +1,35 @@
+package apply
+
+import (
+	"context"
+
+	"pgfanout/internal/protocol"
+)
+
+func (p *statusTracker) setFollowedEpoch(followed protocol.FollowedEpoch) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.followedEpoch = followed
+}
+
+func (p *statusTracker) getFollowedEpoch() protocol.FollowedEpoch {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.followedEpoch
+}
+
+// requestStream opens a stream of the current relay, and stores its epoch. The control connection must be idle.
+func (s *session) requestStream(request protocol.StreamRequest) (*protocol.Stream, error) {
+	request.FollowedEpoch = s.progress.getFollowedEpoch()
+	stream, err := s.relay.getClient().OpenStream(s.group.ctx, request)
+	if err != nil || stream.Info.FollowedEpoch == request.FollowedEpoch {
+		return stream, err
+	}
+	err = s.control.runWithTimeout(func(ctx context.Context) error {
+		return s.control.store.RecordFollowedEpoch(ctx, stream.Info.FollowedEpoch)
+	})
+	if err == nil {
+		s.progress.setFollowedEpoch(stream.Info.FollowedEpoch)
+	}
+	return stream, err
+}
