@@ -12,7 +12,6 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
@@ -41,13 +40,6 @@ func readBaseline(ctx context.Context, client *protocol.Client, subscriptionName
 		}
 		changes = append(changes, page...)
 	}
-}
-
-// DescribeUnrenamedTables returns the slice's tables at lsn that have kept their own and their columns' names since.
-func DescribeUnrenamedTables(ctx context.Context, client *protocol.Client, subscriptionName string, lsn pg.LSN) ([]schema.TableChange, error) {
-	state := &order.State{}
-	state.Position.LSN = lsn
-	return readBaseline(ctx, client, subscriptionName, state, true)
 }
 
 func isAwaitingCopy(state *order.State, name schema.TableName) bool {

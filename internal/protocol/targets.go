@@ -16,6 +16,32 @@ const PathRoots = "/" + Version + "/roots"
 // PathBaseline is the path of the POST request with a TargetsRequest for the inheritance and the types of those tables.
 const PathBaseline = "/" + Version + "/baseline"
 
+// PathRenames is the path of the POST request with a RenamesRequest.
+const PathRenames = "/" + Version + "/renames"
+
+// RenamesRequest asks which tables of a slice at LSN, with their partitions and parents, have had another name up to
+// EndLSN, for themselves or for a published column. A rename counts even if a later one reverts it.
+type RenamesRequest struct {
+	SlotRequest
+	LSN    pg.LSN `json:"lsn"`
+	EndLSN pg.LSN `json:"end_lsn"`
+	// ResumeLSN is that of the previous response, or 0.
+	ResumeLSN pg.LSN `json:"resume_lsn,omitzero"`
+}
+
+// Renames is the answer for a part of the range of a RenamesRequest.
+type Renames struct {
+	// Tables has the names at the request's LSN. Later names can be outside the slice.
+	Tables []TableName `json:"tables"`
+	// ResumeLSN is the end of that part, or 0 if the range is complete.
+	ResumeLSN pg.LSN `json:"resume_lsn,omitzero"`
+}
+
+// ListRenames reads the next part of the request's range.
+func (c *Client) ListRenames(ctx context.Context, request RenamesRequest) (Renames, error) {
+	return postRequest[Renames](ctx, c, PathRenames, request)
+}
+
 // TargetsRequest asks which tables of a slice receive rows after the entries that end at or before LSN.
 type TargetsRequest struct {
 	SlotRequest

@@ -104,6 +104,7 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 			"adopt":     getError(client.AdoptSlot(ctx, protocol.AdoptRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"verdicts":  getError(client.GetVerdicts(ctx, protocol.VerdictRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"baseline":  getError(client.DescribeBaseline(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
+			"renames":   getError(client.ListRenames(ctx, protocol.RenamesRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"roots":     getError(client.DescribeRoots(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"targets":   getError(client.ListTargets(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"origins":   getError(client.GetOrigins(ctx, "other")),

@@ -92,6 +92,16 @@ func (o operation) describeBaseline(ctx context.Context, request protocol.Target
 	return stream.DescribeBaseline(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN, request.Offset)
 }
 
+// renameScanDuration keeps each request for the renames in a long backlog within the client's timeout.
+const renameScanDuration = time.Second
+
+func (o operation) listRenames(ctx context.Context, request protocol.RenamesRequest) (protocol.Renames, error) {
+	if o.log.GetEnd().LSN < request.EndLSN {
+		return protocol.Renames{}, o.newBehindError(o.log, request.EndLSN)
+	}
+	return stream.ListRenames(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request, time.Now().Add(renameScanDuration))
+}
+
 func (o operation) readOrigins(ctx context.Context, _ protocol.SlotRequest) ([]protocol.TableOrigins, error) {
 	return querySlice(ctx, o, slicequery.ReadOrigins)
 }

@@ -64,6 +64,7 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathTargets:      newOperationHandler(s, operation.listTargets),
 		"POST " + protocol.PathRoots:        newOperationHandler(s, operation.describeRoots),
 		"POST " + protocol.PathBaseline:     newOperationHandler(s, operation.describeBaseline),
+		"POST " + protocol.PathRenames:      newOperationHandler(s, operation.listRenames),
 		"POST " + protocol.PathVerdicts:     newOperationHandler(s, operation.findVerdicts),
 		"POST " + protocol.PathOrigins:      newOperationHandler(s, operation.readOrigins),
 		"POST " + protocol.PathSequences:    newOperationHandler(s, operation.readSequences),

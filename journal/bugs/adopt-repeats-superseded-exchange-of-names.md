@@ -15,9 +15,10 @@ compared with the row of a related table in `pg_subscription_rel`. If the publis
 **Cost.** `adopt` reads the backlog once, and refuses if no relay reaches the publisher's LSN within its timeout. A pending reuse of a name that only the publisher has is refused too if the subscriber's
 objects were created or altered after the built-in subscription's copy.
 
-**Not covered.** Without the operator's credential, only the tables whose present names differ are known, so a reverted exchange and one of partitions or parents are not detected.
-A subscriber that has an exchange and the `DROP TABLE` of the same transaction is adopted, and its applier then stops and asks for `resync`.
+**Without the operator's credential** `adopt` cannot read the change log, and at first knew only the tables whose present names differ. The relay now reads the range itself, and reports each
+table, partition and parent that has had any rename. `adopt` asks for that credential if the subscriber may have assigned such a name. Sending the whole history of names would need no second run,
+but a later name can be outside the slice. The variants with the suffix `credential` test this.
+
+**Not covered.** A subscriber that has an exchange and the `DROP TABLE` of the same transaction is adopted, and its applier then stops and asks for `resync`.
 
 **Test.** `adoption/adopt_repeats_superseded_exchange_of_names.sh`, with the variants `rename`, `revert`, `partition`, `parent` and `drop`. It runs the remedy.
-
-`VARIANT=credential` of `adopt_repeats_superseded_exchange_of_names` shows a case that remains open.

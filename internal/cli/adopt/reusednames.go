@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/schema"
@@ -31,30 +30,6 @@ func (r nameReuse) String() string {
 		return fmt.Sprintf("table %s was renamed to %s", r.formerTable, r.table)
 	}
 	return fmt.Sprintf("column %s of table %s was renamed to %s", pg.QuoteIdentifier(r.formerColumn), r.formerTable, pg.QuoteIdentifier(r.column))
-}
-
-// listNamedTables returns the descriptors of targets, and without columns those of the partitions below and the parents above them.
-func listNamedTables(state *schema.State, targets []publication.Table) []*schema.Table {
-	tables := published.ListDescriptors(targets)
-	isListed := map[pg.OID]bool{}
-	for _, table := range tables {
-		isListed[table.OID] = true
-	}
-	for _, target := range targets {
-		oids := []pg.OID{target.Table.OID}
-		for _, source := range target.Sources {
-			oids = append(oids, source.Table.OID)
-		}
-		for _, oid := range oids {
-			for relation, exists := state.Relations.Find(oid); exists; relation, exists = state.Relations.Find(relation.Parent) {
-				if !isListed[relation.Table.OID] {
-					isListed[relation.Table.OID] = true
-					tables = append(tables, &schema.Table{OID: relation.Table.OID, Name: relation.Table.Name})
-				}
-			}
-		}
-	}
-	return tables
 }
 
 // listNameReuses compares descriptors with the catalog of conn, which has the publisher's OIDs.
@@ -111,9 +86,9 @@ func (a alterations) mayBeNewName(column string, includesNamespace bool) bool {
 func (a *adopter) refuseReusedNames(ctx context.Context, position pg.LSN, state *schema.State, targetsAtPosition []publication.Table) error {
 	history, err := a.readNameHistory(ctx, position, state)
 	if err != nil {
-		return fmt.Errorf("read the renames after %s; run this command again once a relay is current: %w", position, err)
+		return newHistoryError(position, err)
 	}
-	tables := listNamedTables(state, targetsAtPosition)
+	tables := publication.ListNamedTables(state, targetsAtPosition)
 	reuses, err := listNameReuses(ctx, a.publisher.Conn, tables) // the change log omits unlogged tables
 	for _, table := range tables {
 		reuses = append(reuses, history.listReuses(table)...)
@@ -135,7 +110,8 @@ func (a *adopter) refuseReusedNames(ctx context.Context, position pg.LSN, state 
 	return err
 }
 
-// refuseUnknownRenames replaces refuseReusedNames if the change log is unreadable for the reason readErr. A relay then tells only which tables have a rename.
+// refuseUnknownRenames replaces refuseReusedNames if the change log is unreadable for the reason readErr. A relay then tells only which tables,
+// partitions and parents have had any rename.
 func (a *adopter) refuseUnknownRenames(ctx context.Context, position pg.LSN, readErr error) error {
 	names, err := a.listTablesWithRenames(ctx, position)
 	for _, name := range names {
@@ -157,19 +133,28 @@ func (a *adopter) listTablesWithRenames(ctx context.Context, position pg.LSN) ([
 		return nil, err
 	}
 	a.Relays.WaitForLog(ctx, endLSN, a.Timeout)
-	names, err := a.Relays.ListTargets(ctx, a.Subscription.Name, position)
-	if err != nil {
-		return nil, err
-	}
-	hasSameNames := map[schema.TableName]bool{}
-	err = a.Relays.CallAny(func(client *protocol.Client) error {
-		changes, err := apply.DescribeUnrenamedTables(ctx, client, a.Subscription.Name, position)
-		for _, change := range changes {
-			hasSameNames[change.After.Table.Name] = true
+	var names []schema.TableName
+	request := protocol.RenamesRequest{SlotRequest: protocol.SlotRequest{Subscription: a.Subscription.Name}, LSN: position, EndLSN: endLSN}
+	for {
+		var page protocol.Renames
+		err = a.Relays.CallAny(func(client *protocol.Client) (err error) {
+			page, err = client.ListRenames(ctx, request)
+			return err
+		})
+		if err != nil {
+			return nil, newHistoryError(position, err)
 		}
-		return err
-	})
-	return slices.DeleteFunc(names, func(name schema.TableName) bool { return hasSameNames[name] }), err
+		for _, name := range page.Tables {
+			names = append(names, name.ToSchema())
+		}
+		if request.ResumeLSN = page.ResumeLSN; page.ResumeLSN == 0 {
+			return names, nil
+		}
+	}
+}
+
+func newHistoryError(position pg.LSN, cause error) error {
+	return fmt.Errorf("read the renames after %s; run this command again once a relay is current: %w", position, cause)
 }
 
 // refuseRenamedFork refuses a physical copy of the publisher that has a nameReuse since the LSN of the options.
@@ -178,7 +163,7 @@ func (a *adopter) refuseRenamedFork(ctx context.Context) error {
 	if err != nil {
 		return a.refuseUnknownRenames(ctx, a.LSN, err)
 	}
-	reuses, err := listNameReuses(ctx, a.Store.Conn, listNamedTables(state, targets))
+	reuses, err := listNameReuses(ctx, a.Store.Conn, publication.ListNamedTables(state, targets))
 	if len(reuses) > 0 {
 		return fmt.Errorf("%s on the subscriber after --lsn %s, and its name was reused; undo that DDL on the subscriber and run this command again, or run `pgfanout resync %s`",
 			reuses[0], a.LSN, a.Subscription.Name)

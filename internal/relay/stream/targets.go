@@ -13,22 +13,22 @@ import (
 	"pgfanout/internal/publication"
 )
 
-func resolveTargetsAt(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) ([]publication.Table, error) {
+func resolveSliceAt(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) (*schema.State, []publication.Table, error) {
 	encodedPublications, err := publication.EncodeNames(log.GetState(), publications)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	state, err := (&Options{Log: log, Publications: encodedPublications, KeepsPartitions: keepsPartitions}).readState(ctx, lsn)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	targets, _ := publication.ResolveSlice(state, encodedPublications) // the stream reports a missing publication
-	return targets, nil
+	return state, targets, nil
 }
 
 // DescribeRoots returns a SchemaChange message that would create the partitioned tables of ListTargets.
 func DescribeRoots(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) (entry.Message, error) {
-	targets, err := resolveTargetsAt(ctx, log, publications, keepsPartitions, lsn)
+	_, targets, err := resolveSliceAt(ctx, log, publications, keepsPartitions, lsn)
 	var changes []schema.TableChange
 	for _, target := range targets {
 		if target.IsPartitioned {
@@ -40,7 +40,7 @@ func DescribeRoots(ctx context.Context, log *changelog.Log, publications []strin
 
 // DescribeBaseline returns the result of protocol.Client.DescribeBaseline.
 func DescribeBaseline(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN, offset int) (entry.Message, error) {
-	targets, err := resolveTargetsAt(ctx, log, publications, keepsPartitions, lsn)
+	_, targets, err := resolveSliceAt(ctx, log, publications, keepsPartitions, lsn)
 	var changes []schema.TableChange
 	isDescribed := map[pg.OID]bool{}
 	for _, target := range targets {
@@ -59,14 +59,10 @@ func DescribeBaseline(ctx context.Context, log *changelog.Log, publications []st
 
 // DescribeColumns is DescribeBaseline for protocol.TargetsRequest.SelectsColumns. An operator may have made a later rename already.
 func DescribeColumns(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN, offset int) (entry.Message, error) {
-	targets, err := resolveTargetsAt(ctx, log, publications, keepsPartitions, lsn)
+	_, targets, err := resolveSliceAt(ctx, log, publications, keepsPartitions, lsn)
 	var changes []schema.TableChange
 	for _, target := range targets {
-		latest := cmp.Or(log.GetState().Relations.Get(target.Table.OID).Table, target.Table)
-		if !slices.ContainsFunc(target.Table.Columns, func(column schema.Column) bool {
-			index := latest.FindColumnByNumber(column.Number)
-			return index >= 0 && latest.Columns[index].Name != column.Name
-		}) && latest.Name == target.Table.Name {
+		if !hasRename(target.Table, cmp.Or(log.GetState().Relations.Get(target.Table.OID).Table, target.Table)) {
 			changes = append(changes, schema.TableChange{After: &schema.SliceTable{Table: target.Table}})
 		}
 	}
@@ -89,7 +85,7 @@ func encodePage(changes []schema.TableChange, offset int) entry.Message {
 // ListTargets returns the names of the tables that receive the rows of publications at lsn. publications are in UTF-8.
 // columnNames is as in protocol.TargetsRequest.
 func ListTargets(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN, columnNames ...[]byte) ([]protocol.TableName, error) {
-	targets, err := resolveTargetsAt(ctx, log, publications, keepsPartitions, lsn)
+	_, targets, err := resolveSliceAt(ctx, log, publications, keepsPartitions, lsn)
 	names := make([]protocol.TableName, 0, len(targets))
 	for _, target := range targets {
 		if len(columnNames) == 0 || slices.ContainsFunc(columnNames, func(name []byte) bool { return target.Table.FindColumn(string(name)) >= 0 }) {

@@ -3,12 +3,15 @@
 # Trigger: while the built-in subscription is disabled, two tables exchange their names on both servers. The publisher then drops the replaced table.
 #   VARIANT=rename renames it instead, and revert exchanges the names again. VARIANT=partition only exchanges the names of two partitions
 #   below a published root, and parent those of two parents of published partitions. With VARIANT=drop the subscriber drops the table too.
-#   VARIANT=credential is revert without the operator's credential. CONTROL=1 runs all DDL on the publisher only.
+#   VARIANT=credential is revert without the operator's credential, as is any variant with the suffix _credential. CONTROL=1 runs all DDL on the publisher only.
 # Expected: adopt refuses, and the rows are equal after its remedy. It accepts the control.
 # Actual: the applier repeats the exchange. A table has the other's rows, and wait exits with 0.
 # Cause: listNameReuses (internal/cli/adopt/reusednames.go) compares the position with the publisher's present catalog only, and omits partitions.
 . "$(dirname "$0")/../lib.sh"
 start_servers wal_retrieve_retry_interval=200ms
+# A suffix selects the subscription's credential for another variant.
+[ "${VARIANT:-}" != credential ] || VARIANT=revert_credential
+lacks_operator=false; [[ ${VARIANT:-} != *_credential ]] || lacks_operator=true VARIANT=${VARIANT%_credential}
 is_via_root=true
 if [ "${VARIANT:-}" = parent ]; then
   is_via_root=false
@@ -23,7 +26,7 @@ query_publisher "CREATE PUBLICATION p FOR TABLES IN SCHEMA public WITH (publish_
 printf '%s\n' "[publisher]" "dsn = \"$(format_dsn "$PUBLISHER_PORT")\"" "[[relay]]" 'name = "relay1"' "address = \"127.0.0.1:$RELAY_PORT\"" 'data_directory = "relay"' \
   "[[subscription]]" 'name = "s"' 'publications = ["p"]' "dsn = \"$(format_dsn "$SUBSCRIBER_PORT")\"" 'removed_partitions = "delete"' >pgfanout.toml
 adopt_flags=()
-if [ "${VARIANT:-}" = credential ]; then
+if $lacks_operator; then
   sed -i '1i credentials_directory = "credentials"' pgfanout.toml
   "$PGFANOUT" credentials >/dev/null && mkdir -p warehouse/credentials && cp pgfanout.toml warehouse/ &&
     cp -p credentials/subscription-s.pem warehouse/credentials/ || fail_setup credentials
@@ -42,12 +45,13 @@ exchange_sql="ALTER TABLE rate RENAME TO former; ALTER TABLE staged RENAME TO ra
 if is_control; then query_publisher "$exchange_sql"; else query_both "$exchange_sql"; fi
 case ${VARIANT:-} in
   rename) query_publisher "ALTER TABLE staged RENAME TO archive" ;;
-  revert | credential) query_publisher "$exchange_sql" ;;
+  revert) query_publisher "$exchange_sql" ;;
   partition | parent) ;;
   drop) query_publisher "DROP TABLE staged" && { is_control || query_subscriber "DROP TABLE staged"; } ;;
   *) query_publisher "DROP TABLE staged" ;;
 esac || fail_setup "later DDL"
-if ! "$PGFANOUT" adopt s --from-subscription builtin "${adopt_flags[@]}" 2>adopt.log; then
+run_adopt() { "$PGFANOUT" adopt s --from-subscription builtin "$@" 2>adopt.log; }
+if ! run_adopt "${adopt_flags[@]}" && ! { grep -q "run this command with the operator's credential" adopt.log && ! is_control && run_adopt; }; then
   cat adopt.log
   ! is_control || record_fault "adopt refuses a subscriber that lacks the DDL"
   grep -q "drop the built-in subscription and run .pgfanout resync s" adopt.log && query_subscriber "DROP SUBSCRIPTION builtin" && "$PGFANOUT" resync s ||
