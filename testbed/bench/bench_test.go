@@ -12,7 +12,7 @@ import (
 )
 
 func TestRunReportsBothContenders(t *testing.T) {
-	pgserver.SkipIfShort(t)
+	pgserver.AcquirePermit(t)
 	var output strings.Builder
 	topology.RequireNoError(t, Run(t.Context(), Options{
 		Scenarios: []string{"catchup-1"}, Contenders: []Contender{{Name: "pgfanout"}}, Scale: 0.002, RepeatCount: 1,

@@ -9,7 +9,8 @@ import (
 )
 
 func TestRandomColumnMigrations(t *testing.T) {
-	pgserver.SkipIfShort(t)
+	t.Parallel()
+	pgserver.AcquirePermit(t)
 	statistics, err := compat.Run(t.Context(), compat.Options{HasColumns: true, Seed: 4, RoundCount: 4, CasesPerRound: 5, ParallelRoundCount: 2, Output: t.Output()})
 	topology.RequireNoError(t, err)
 	if statistics.RepairCount.Load() == 0 || statistics.FailedStatementCount.Load()*3 > statistics.StatementCount.Load() {

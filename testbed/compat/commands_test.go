@@ -168,6 +168,7 @@ func (s *scenario) runNextStep(ctx context.Context, command string) error {
 
 // TestEveryFailureCodeHasAScenario keeps a new code from having a remedy that nothing runs.
 func TestEveryFailureCodeHasAScenario(t *testing.T) {
+	t.Parallel()
 	source, err := os.ReadFile("../../internal/format/failure/code.go")
 	topology.RequireNoError(t, err)
 	scenarios, err := os.ReadFile("testdata/remedies.txt")
@@ -180,7 +181,8 @@ func TestEveryFailureCodeHasAScenario(t *testing.T) {
 }
 
 func TestClaimsOfCommands(t *testing.T) {
-	pgserver.SkipIfShort(t)
+	t.Parallel()
+	pgserver.AcquirePermit(t)
 	_, err := compat.Run(t.Context(), compat.Options{HasCommands: true, RoundCount: 9, ParallelRoundCount: 3, Output: t.Output()})
 	topology.RequireNoError(t, err)
 }

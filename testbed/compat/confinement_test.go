@@ -26,6 +26,7 @@ var ownerObjects = append([]string{
 
 // Each object exists on the tables of two owners. The steps cover every path that writes rows.
 func TestOwnerCodeIsConfined(t *testing.T) {
+	t.Parallel()
 	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
 		formatForAll := func(format string) (sql string) {
 			for index := range 2 * len(ownerObjects) {
@@ -66,6 +67,7 @@ func TestOwnerCodeIsConfined(t *testing.T) {
 
 // Each trigger leaves something in the session that would run as the applier's role later.
 func TestOwnerCodeLeavesNothingInSession(t *testing.T) {
+	t.Parallel()
 	const deferredTrigger = `CREATE TABLE IF NOT EXISTS app.pending (id int); DROP TRIGGER IF EXISTS probe ON app.pending;
 		CREATE CONSTRAINT TRIGGER probe AFTER INSERT ON app.pending INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION public.%s();
 		ALTER TABLE app.pending ENABLE ALWAYS TRIGGER probe; INSERT INTO app.pending VALUES (1)`

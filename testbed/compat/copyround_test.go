@@ -9,7 +9,8 @@ import (
 )
 
 func TestRandomCopies(t *testing.T) {
-	pgserver.SkipIfShort(t)
+	t.Parallel()
+	pgserver.AcquirePermit(t)
 	statistics, err := compat.Run(t.Context(), compat.Options{Seed: 1, RoundCount: 1, CasesPerRound: 3, HasCopies: true, Output: t.Output()})
 	topology.RequireNoError(t, err)
 	if statistics.CopyCount.Load() <= statistics.CaseCount.Load() {

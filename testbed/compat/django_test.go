@@ -13,6 +13,7 @@ import (
 
 // TestDjangoMigrations needs Django and psycopg2 in the interpreter that PYTHON names.
 func TestDjangoMigrations(t *testing.T) {
+	t.Parallel()
 	top := topology.StartForTest(t, topology.Options{
 		Schema: "CREATE TABLE receipt (id bigint PRIMARY KEY)",
 		PublisherSQL: `CREATE PUBLICATION everything FOR ALL TABLES; CREATE PUBLICATION filtered FOR TABLE receipt WHERE (id % 2 = 0);

@@ -9,7 +9,8 @@ import (
 )
 
 func TestRandomHierarchies(t *testing.T) {
-	pgserver.SkipIfShort(t)
+	t.Parallel()
+	pgserver.AcquirePermit(t)
 	statistics, err := compat.Run(t.Context(), compat.Options{HasHierarchies: true, Seed: 6, RoundCount: 2, CasesPerRound: 8, ParallelRoundCount: 2, Output: t.Output()})
 	topology.RequireNoError(t, err)
 	if statistics.CollisionCount.Load() == 0 || statistics.FailedStatementCount.Load()*2 > statistics.StatementCount.Load() {

@@ -32,6 +32,7 @@ type layoutCase struct {
 }
 
 func TestRandomSubscriberLayouts(t *testing.T) {
+	t.Parallel()
 	pgserver.SkipIfShort(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 // TestRandomLocalWriters makes every replicated change wait for a local UPDATE of a subscriber-only column of its rows.
 func TestRandomLocalWriters(t *testing.T) {
+	t.Parallel()
 	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
 		triggers := []string{"", "AFTER UPDATE OR DELETE ON %s FOR EACH ROW", "BEFORE UPDATE OR DELETE ON %s FOR EACH ROW", "AFTER UPDATE OR DELETE ON %s"}
 		g := newRowGenerator(version, len(rowLayouts), len(rowLayouts)*len(triggers))
@@ -74,6 +75,7 @@ func runOverlappingChanges(t *testing.T, g *rowGenerator, top *topology.Topology
 // TestRandomLocalDDL adds an object that counts row versions to a table or its partitions, immediately before a transaction
 // whose versions the previous model would merge.
 func TestRandomLocalDDL(t *testing.T) {
+	t.Parallel()
 	const versionCount = 20
 	objects := []string{
 		"ALTER TABLE %s ADD CHECK (count_value(quantity) >= 0)",

@@ -11,6 +11,7 @@ import (
 )
 
 func TestSubscriberContinuesAfterMajorUpgrade(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		transferData func(t *testing.T, source, destination *pgserver.Server)
 		// expectedRecordCount counts one record of the added column, and two of the dropped one: its former name, and

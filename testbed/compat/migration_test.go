@@ -100,6 +100,7 @@ func migrateUnderLoad(t *testing.T, top *topology.Topology, load migrationLoad, 
 var subscriberCount = flag.Int("subscribers", 4, "number of subscribers in TestNightlyPartitionJob")
 
 func TestNightlyPartitionJob(t *testing.T) {
+	t.Parallel()
 	const columns = "(id bigint, day int, quantity int, PRIMARY KEY (id, day))"
 	const receipt = "CREATE TABLE receipt (id bigint PRIMARY KEY, day int); "
 	createPartition := func(day int) string {

@@ -9,7 +9,8 @@ import (
 )
 
 func TestRandomDDLBesidePreparedTransactions(t *testing.T) {
-	pgserver.SkipIfShort(t)
+	t.Parallel()
+	pgserver.AcquirePermit(t)
 	statistics, err := compat.Run(t.Context(), compat.Options{HasPending: true, Seed: 6, RoundCount: 2, CasesPerRound: 3, ParallelRoundCount: 2, Output: t.Output()})
 	topology.RequireNoError(t, err)
 	if statistics.RollbackCount.Load() == 0 {
@@ -18,7 +19,8 @@ func TestRandomDDLBesidePreparedTransactions(t *testing.T) {
 }
 
 func TestRandomPublicationChangesAndPreparedTransactions(t *testing.T) {
-	pgserver.SkipIfShort(t)
+	t.Parallel()
+	pgserver.AcquirePermit(t)
 	_, err := compat.Run(t.Context(), compat.Options{HasPublicationChanges: true, Seed: 1, RoundCount: 2, CasesPerRound: 4, ParallelRoundCount: 2, Output: t.Output()})
 	topology.RequireNoError(t, err)
 }

@@ -43,6 +43,7 @@ const stepTimeout = time.Minute
 //
 // runCommandStep has the steps that check commands and remedies.
 func TestScenarios(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob("testdata/*.txt")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("list the scenario files: %v, %v", paths, err)

@@ -13,6 +13,7 @@ import (
 
 // TestRandomSwaps writes a table during its copy, while a slow reader of the subscriber delays the swap.
 func TestRandomSwaps(t *testing.T) {
+	t.Parallel()
 	pgserver.SkipIfShort(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

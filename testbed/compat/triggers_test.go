@@ -105,6 +105,7 @@ func (g *rowGenerator) generateTransaction(canTruncate map[string]bool) (sql str
 
 // TestRandomTriggers compares what triggers and defaults observe with built-in replication, behind a backlog.
 func TestRandomTriggers(t *testing.T) {
+	t.Parallel()
 	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
 		g := newRowGenerator(version, len(rowLayouts)-1, 18)
 		g.publisherSQL += "CREATE TABLE finished ();"

@@ -13,7 +13,7 @@ import (
 )
 
 func TestCampaignFindsNoViolation(t *testing.T) {
-	pgserver.SkipIfShort(t)
+	pgserver.AcquirePermit(t)
 	result, err := Run(t.Context(), Options{
 		Seed: 1, FaultCount: 25, Duration: 20 * time.Second, RelayCount: 2, Rate: 300, ClientCount: 8,
 		// Migrations would prolong the initial copies. The tests of package history run them.
@@ -35,7 +35,7 @@ func TestCampaignFindsNoViolation(t *testing.T) {
 }
 
 func TestFailedCampaignChecksFinalState(t *testing.T) {
-	pgserver.SkipIfShort(t)
+	pgserver.AcquirePermit(t)
 	injectedErr := errors.New("injected failure")
 	original := faultInjections
 	defer func() { faultInjections = original }()

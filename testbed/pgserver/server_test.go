@@ -85,7 +85,7 @@ func TestPauseBlocksBackends(t *testing.T) {
 }
 
 func TestStartErrorIncludesLog(t *testing.T) {
-	SkipIfShort(t)
+	AcquirePermit(t)
 	t.Parallel()
 	_, err := Start(t.Context(), Options{Settings: map[string]string{"no_such_setting": "1"}})
 	if err == nil || !strings.Contains(err.Error(), "no_such_setting") {

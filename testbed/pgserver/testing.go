@@ -21,7 +21,7 @@ func SkipIfShort(t testing.TB) {
 // StartForTest starts a server that is closed when the test ends.
 func StartForTest(t testing.TB, options Options) *Server {
 	t.Helper()
-	SkipIfShort(t)
+	AcquirePermit(t)
 	server, err := Start(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)

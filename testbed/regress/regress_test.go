@@ -8,7 +8,7 @@ import (
 )
 
 func TestRunComparesSuite(t *testing.T) {
-	pgserver.SkipIfShort(t)
+	pgserver.AcquirePermit(t)
 	actual, err := Run(t.Context(), Options{SuiteDirectory: "testdata", MeanKillInterval: 200 * time.Millisecond})
 	if err != nil {
 		t.Fatal(err)

@@ -15,7 +15,6 @@ import (
 // The scenarios check contents and states themselves. Small buffers and segments make the relay spill
 // and delete at these sizes.
 func TestScenariosAtSmallSizes(t *testing.T) {
-	pgserver.SkipIfShort(t)
 	for _, test := range []struct {
 		name string
 		size config.ByteSize
@@ -32,6 +31,7 @@ func TestScenariosAtSmallSizes(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
+			pgserver.AcquirePermit(t)
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 			defer cancel()
 			report, err := Run(ctx, test.name, Options{

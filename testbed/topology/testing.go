@@ -28,7 +28,7 @@ func RequireNoError(t testing.TB, err error) {
 // race, and a failed test prints the end of every log.
 func CreateForTest(t testing.TB, options Options) *Topology {
 	t.Helper()
-	pgserver.SkipIfShort(t)
+	pgserver.AcquirePermit(t)
 	top, err := Create(t.Context(), options)
 	RequireNoError(t, err)
 	t.Cleanup(func() {
