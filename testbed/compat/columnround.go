@@ -48,7 +48,7 @@ func (r *columnRound) run(ctx context.Context) (err error) {
 	if r.top, err = topology.Create(ctx, r.generateOptions()); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.top.Close()) }()
+	defer func() { err = r.top.CloseWithError(err) }()
 	conn, err := r.top.Publisher.Connect(ctx)
 	if err != nil {
 		return err

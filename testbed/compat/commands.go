@@ -2,7 +2,6 @@ package compat
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -58,16 +57,12 @@ func (r *commandRound) run(ctx context.Context) (err error) {
 	if r.top, err = topology.Create(ctx, options); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.top.Close()) }()
+	defer func() { err = r.top.CloseWithError(err) }()
 	r.subscriber = r.top.Subscribers[0]
 	r.createTables(ctx)
 	if checkedCommands[r.seed%uint64(len(checkedCommands))].check(r, ctx); r.err != nil {
 		for _, daemon := range r.top.ListDaemons() {
-			if errors.Is(r.err, context.DeadlineExceeded) {
-				r.transcript.WriteString(daemon.DescribeHang(ctx))
-			} else {
-				fmt.Fprintf(&r.transcript, "-- log of %s\n%s\n", daemon.Name, daemon.ReadLogTail())
-			}
+			fmt.Fprintf(&r.transcript, "-- log of %s\n%s\n", daemon.Name, daemon.ReadLogTail())
 		}
 		return fmt.Errorf("%w\n%s", r.err, &r.transcript)
 	}

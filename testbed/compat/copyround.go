@@ -59,7 +59,7 @@ func (r *copyRound) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.top.Close()) }()
+	defer func() { err = r.top.CloseWithError(err) }()
 	r.subscriber = r.top.Subscribers[0]
 	for _, index := range r.options.listCaseIndexes() {
 		if r.runCase(ctx, index); r.err != nil {

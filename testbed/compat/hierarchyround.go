@@ -53,7 +53,7 @@ func (r *hierarchyRound) run(ctx context.Context) (err error) {
 	if r.top, err = topology.Create(ctx, r.generateOptions()); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.top.Close()) }()
+	defer func() { err = r.top.CloseWithError(err) }()
 	err = errors.Join(r.checkLocalObjects(ctx), r.top.StartDaemons(ctx), r.compareSubscribers(ctx))
 	for phase := 0; phase < phaseCount && err == nil; phase++ {
 		err = r.runPhase(ctx)

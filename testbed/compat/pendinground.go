@@ -69,7 +69,7 @@ func (r *pendingRound) run(ctx context.Context) (err error) {
 	if r.top, err = topology.Create(ctx, r.generateOptions()); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.top.Close()) }()
+	defer func() { err = r.top.CloseWithError(err) }()
 	if r.session, err = openSession(ctx, r.top.Publisher, 0); err != nil {
 		return err
 	}

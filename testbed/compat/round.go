@@ -64,7 +64,7 @@ func (r *round) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.top.Close()) }()
+	defer func() { err = r.top.CloseWithError(err) }()
 	err = r.start(ctx)
 	if err == nil {
 		err = r.createSchemas(ctx)

@@ -62,7 +62,7 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 		if err != nil {
 			err = fmt.Errorf("%w\nlog of the relay:\n%s", err, top.Relays[0].ReadLogTail())
 		}
-		err = errors.Join(err, top.Close())
+		err = top.CloseWithError(err)
 	}()
 	recorder, startLSN, err := startRecording(ctx, top)
 	if err != nil {

@@ -2,7 +2,6 @@ package scale
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -59,7 +58,7 @@ func (r *runner) withCluster(ctx context.Context, options topology.Options, open
 				err = fmt.Errorf("%w\n--- log of %s\n%s", err, daemon.Name, daemon.ReadLogTail())
 			}
 		}
-		err = errors.Join(err, top.Close())
+		err = top.CloseWithError(err)
 	}()
 	if directory, isSet := r.RelayKeys["data_directory"].(string); isSet {
 		top.Relays[0].DataDirectory = directory

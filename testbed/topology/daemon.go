@@ -7,12 +7,9 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"pgfanout/testbed/process"
 )
-
-const stackDumpTimeout = 10 * time.Second
 
 // Daemon is a command line that can be started repeatedly, such as a relay or an applier. Its
 // methods are safe for concurrent use, except that calls of Start must not overlap.
@@ -86,20 +83,6 @@ func (d *Daemon) Wait(ctx context.Context) (int, error) {
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	return d.current.Load().Wait(ctx)
-}
-
-// DescribeHang returns the state of the process and the end of its log. It ends a running one with SIGQUIT, and adds
-// the stacks of its goroutines.
-func (d *Daemon) DescribeHang(ctx context.Context) string {
-	description := fmt.Sprintf("-- log of %s (%s)\n%s\n", d.Name, d.current.Load().DescribeState(), d.ReadLogTail())
-	if !d.IsRunning() {
-		return description
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stackDumpTimeout)
-	defer cancel()
-	logSize := len(d.ReadLog())
-	_, _ = d.current.Load().Stop(ctx, syscall.SIGQUIT) // after a timeout the stacks are missing
-	return description + d.ReadLog()[logSize:]
 }
 
 // ReadLog returns the output of all executions.

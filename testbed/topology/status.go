@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"syscall"
 	"time"
 
 	"pgfanout/internal/base/pg"
@@ -102,7 +103,7 @@ func WaitUntil(ctx context.Context, check func(context.Context) error) error {
 	}
 }
 
-// RunCommand runs `pgfanout ARGUMENTS -c FILE`. A nonzero exit code is not an error.
+// RunCommand runs `pgfanout ARGUMENTS -c FILE`. A nonzero exit code is not an error. The error of a timeout has the command's goroutines.
 func (t *Topology) RunCommand(ctx context.Context, arguments ...string) (CommandResult, error) {
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
@@ -112,9 +113,19 @@ func (t *Topology) RunCommand(ctx context.Context, arguments ...string) (Command
 	command.Stderr = &stderr
 	// The race detector otherwise sleeps for one second before each exit.
 	command.Env = append(command.Environ(), "GORACE=atexit_sleep_ms=0")
+	command.Cancel = func() error {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return command.Process.Signal(syscall.SIGQUIT)
+		}
+		return command.Process.Kill()
+	}
+	command.WaitDelay = dumpTimeout
 	err := command.Run()
 	if _, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
 		err = ctx.Err()
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("pgfanout %q: %w\n%s", arguments, err, shortenStacks(stderr.String()))
 	}
 	return CommandResult{Stdout: stdout.String(), Stderr: stderr.String(), ExitCode: command.ProcessState.ExitCode()}, err
 }

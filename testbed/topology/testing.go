@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -25,12 +26,13 @@ func RequireNoError(t testing.TB, err error) {
 }
 
 // CreateForTest is Create with a cleanup. The test fails if a daemon panics or reports a data
-// race, and a failed test prints the end of every log.
+// race, and a failed test prints the end of every log and the result of DumpState.
 func CreateForTest(t testing.TB, options Options) *Topology {
 	t.Helper()
 	pgserver.AcquirePermit(t)
 	top, err := Create(t.Context(), options)
 	RequireNoError(t, err)
+	dumpBeforeDeadline(t, top)
 	t.Cleanup(func() {
 		for _, daemon := range top.ListDaemons() {
 			log := daemon.ReadLog()
@@ -45,10 +47,23 @@ func CreateForTest(t testing.TB, options Options) *Topology {
 			for _, server := range top.servers {
 				t.Logf("log of PostgreSQL on port %d:\n%s", server.Port, process.ReadLogTail(server.LogPath, 10))
 			}
+			t.Log(top.DumpState())
 		}
 		RequireNoError(t, top.Close())
 	})
 	return top
+}
+
+// dumpBeforeDeadline prints the result of DumpState before the flag -timeout ends the process, which runs no cleanup.
+func dumpBeforeDeadline(t testing.TB, top *Topology) {
+	test, isTest := t.(*testing.T)
+	if !isTest {
+		return
+	}
+	if deadline, ok := test.Deadline(); ok {
+		timer := time.AfterFunc(time.Until(deadline)-time.Second, func() { fmt.Printf("%s is about to exceed -timeout\n%s", t.Name(), top.DumpState()) })
+		t.Cleanup(func() { timer.Stop() })
+	}
 }
 
 // StartForTest is CreateForTest followed by StartDaemons.
