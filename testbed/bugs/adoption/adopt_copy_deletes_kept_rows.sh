@@ -5,14 +5,13 @@
 # Expected: the subscriber keeps the partition's rows, as with 0.3.0.
 # Actual: the copy deletes them, and the publisher no longer has them. The state is streaming, and adopt does not mention a copy.
 # Cause: planBackupHandover in internal/cli/adopt/backup.go sets IsRequested, which stands for the operator's consent of `resync --table`.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY RANGE (id)" \
   "CREATE TABLE orders_old PARTITION OF orders FOR VALUES FROM (0) TO (100)" "CREATE TABLE orders_new PARTITION OF orders FOR VALUES FROM (100) TO (200)" \
   "INSERT INTO orders VALUES (1), (2), (101)" "CREATE PUBLICATION p FOR TABLE orders WITH (publish_via_partition_root)" || fail_setup "create the tables"
 SUBSCRIPTION_KEYS='removed_partitions = "keep"'
 write_config; start_relay
-is_relay_streaming() { [ "$("$PGFANOUT" status --json | jq -r '.relays[0].state')" = streaming ]; }
 wait_until 30 is_relay_streaming 2>/dev/null || fail_setup relay
 "$PG_BIN/pg_dump" -t 'orders*' "$(format_dsn "$PUBLISHER_PORT")" | query_subscriber >/dev/null || fail_setup "restore the dump"
 LSN=$(query_publisher "SELECT pg_current_wal_lsn()")

@@ -6,7 +6,7 @@
 # Actual: the 50 rows are deleted; adopt and wait exit with 0.
 # Cause: internal/cli/adopt/adopt.go:205 records each table as wholly replicated without looking for rows that the publisher never had;
 #   protectRetainedRows (:219) covers only partitions and omitted actions.
-. "$(dirname "$0")/../lib/tools.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY, weight int)"
 query_publisher "INSERT INTO orders SELECT generate_series(1, 10)" "CREATE PUBLICATION p FOR TABLE orders WHERE (id < 100)"

@@ -4,7 +4,7 @@
 # Expected: adopt refuses, and succeeds after REFRESH PUBLICATION.
 # Actual: it succeeds, and the subscriber silently lacks the rows, which the built-in subscription has discarded.
 # Cause: checkSource (internal/cli/adopt/builtin.go) checks only the tables that were published when the command began.
-. "$(dirname "$0")/../lib/deployment.sh"
+. "$(dirname "$0")/../lib.sh"
 refresh_subscription() {
   query_subscriber "ALTER SUBSCRIPTION builtin REFRESH PUBLICATION"
   wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel" t || fail_setup "built-in copy"
@@ -13,7 +13,7 @@ start_servers wal_retrieve_retry_interval=200ms
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"
 query_publisher "CREATE PUBLICATION p FOR TABLES IN SCHEMA public"
 query_subscriber "CREATE SUBSCRIPTION builtin CONNECTION '$(format_dsn "$PUBLISHER_PORT")' PUBLICATION p" 2>/dev/null
-write_configuration; start_relay relay1; start_relay relay2
+write_monitored_config; start_relay relay1; start_relay relay2
 wait_until 30 grep -q "receiving WAL" relay1.log || fail_setup relay
 refresh_subscription
 # The event trigger delays the first DISABLE, as a long comparison would.

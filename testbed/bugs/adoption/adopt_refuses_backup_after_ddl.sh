@@ -5,12 +5,11 @@
 # Expected: adopt succeeds, and the subscriber gets the publisher's tables and rows.
 # Actual: adopt refuses, because the subscriber lacks a column or a table.
 # Cause: resolveTargets (cli/adopt/adopt.go) checks the backup against the present slice instead of that at --lsn.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_server publisher "$PUBLISHER_PORT"
 query_publisher "CREATE TABLE orders (id int PRIMARY KEY, weight int); CREATE TABLE payments (id int PRIMARY KEY); CREATE TABLE bills (id int PRIMARY KEY);
   INSERT INTO orders VALUES (1, 1); INSERT INTO payments VALUES (1); INSERT INTO bills VALUES (1); CREATE PUBLICATION p FOR TABLE orders, bills"
 write_config; start_relay
-is_relay_streaming() { [ "$("$PGFANOUT" status --json | jq -r '.relays[0].state')" = streaming ]; }
 wait_until 30 is_relay_streaming 2>/dev/null || fail_setup relay
 query_publisher "BEGIN; INSERT INTO orders VALUES (2, 2); PREPARE TRANSACTION 'g'"
 create_base_backup "$PUBLISHER_PORT" subscriber "$SUBSCRIBER_PORT" -R
@@ -29,5 +28,5 @@ run_command adopt s --lsn "$lsn" || { record_fault "adopt refused"; exit_with_re
 ! is_control || run_migration
 start_applier
 run_command wait --timeout 30s || record_fault "wait failed"
-for table in orders payments refunds invoices; do compare_rows "SELECT to_json($table) FROM $table ORDER BY id"; done
+for table in orders payments refunds invoices; do expect_equal_rows "SELECT to_json($table) FROM $table ORDER BY id"; done
 exit_with_result

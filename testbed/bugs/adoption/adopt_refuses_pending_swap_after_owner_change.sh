@@ -7,7 +7,7 @@
 # Actual: adopt refuses, and its only remedy is a resync of the whole slice.
 # Cause: refuseReusedNames (internal/cli/adopt/reusednames.go) takes any update of the former name's catalog row as sufficient once the publisher has dropped
 #   the object (isDropped). It does not examine the former name of the successor.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers wal_retrieve_retry_interval=200ms
 query_both "CREATE TABLE rate (id int PRIMARY KEY, amount int); CREATE TABLE staged (id int PRIMARY KEY, amount int)" "CREATE ROLE application"
 set_up_publisher "CREATE PUBLICATION p FOR TABLES IN SCHEMA public"

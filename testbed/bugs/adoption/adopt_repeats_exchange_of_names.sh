@@ -6,7 +6,7 @@
 # Expected: adopt refuses, and the rows are equal after its remedy. It accepts the control.
 # Actual: the applier exchanges the names again. Each table or column has the other's data, and wait exits with 0.
 # Cause: refuseEarlyDDL (internal/cli/adopt/earlyddl.go) finds no mismatch, because all former names exist.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 schema_sql="CREATE SCHEMA live; CREATE SCHEMA staged; CREATE TABLE live.rate (id int PRIMARY KEY, net int, gross int);
   CREATE TABLE live.staged_rate (LIKE live.rate INCLUDING ALL); CREATE TABLE staged.rate (LIKE live.rate INCLUDING ALL)"
 start_server publisher "$PUBLISHER_PORT"
@@ -17,7 +17,6 @@ if [ "${VARIANT:-}" = credential ]; then
   "$PGFANOUT" credentials >/dev/null || fail_setup credentials
 fi
 start_relay
-is_relay_streaming() { [ "$("$PGFANOUT" status --json 2>/dev/null | jq -r '.relays[0].state')" = streaming ]; }
 wait_until 60 is_relay_streaming || fail_setup relay
 insert_rows() { query_publisher "INSERT INTO live.rate VALUES (1, 10, 12); INSERT INTO live.staged_rate VALUES (1, 20, 24); INSERT INTO staged.rate VALUES (1, 40, 48)"; }
 if [ "${VARIANT:-}" = backup ]; then
@@ -55,5 +54,5 @@ if ! run_command adopt s "${source_arguments[@]}"; then
 fi
 start_applier
 wait_for_subscriber 60 || record_fault "the subscription stops: $(print_status)"
-for table in $(query_publisher "SELECT prrelid::regclass FROM pg_publication_rel"); do compare_rows "SELECT to_jsonb(t) FROM $table t ORDER BY id"; done
+for table in $(query_publisher "SELECT prrelid::regclass FROM pg_publication_rel"); do expect_equal_rows "SELECT to_jsonb(t) FROM $table t ORDER BY id"; done
 exit_with_result

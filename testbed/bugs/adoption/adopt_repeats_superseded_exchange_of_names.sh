@@ -33,7 +33,6 @@ if $lacks_operator; then
   adopt_flags=(-c warehouse/pgfanout.toml)
 fi
 "$PGFANOUT" relay relay1 >>relay.log 2>&1 &
-is_relay_streaming() { [ "$("$PGFANOUT" status --json 2>/dev/null | jq -r '.relays[0].state')" = streaming ]; }
 wait_until 30 is_relay_streaming || fail_setup relay
 query_subscriber "CREATE SUBSCRIPTION builtin CONNECTION '$(format_dsn "$PUBLISHER_PORT")' PUBLICATION p" 2>/dev/null
 wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel" t || fail_setup "built-in copy"

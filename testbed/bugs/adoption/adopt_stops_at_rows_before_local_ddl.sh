@@ -6,12 +6,11 @@
 # Expected: a refusal, after whose remedy the subscriber converges.
 # Actual: adopt drops the built-in subscription, and the applier stops at the first pending row without a remedy that works.
 # Cause: resolveTargets (cli/adopt/adopt.go) compares the subscriber with the publisher's present tables, not with those of the pending rows.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers wal_retrieve_retry_interval=200ms
 query_both "CREATE TABLE parcel (id int PRIMARY KEY); CREATE TABLE archive (id int PRIMARY KEY, weight int)"
 query_publisher "CREATE PUBLICATION p FOR TABLE parcel, archive"
 write_config; start_relay
-is_relay_streaming() { [ "$("$PGFANOUT" status --json | jq -r '.relays[0].state')" = streaming ]; }
 wait_until 60 is_relay_streaming 2>/dev/null || fail_setup relay
 query_subscriber "CREATE SUBSCRIPTION builtin CONNECTION '$(format_dsn "$PUBLISHER_PORT")' PUBLICATION p" 2>/dev/null
 wait_until 60 has_result "$SUBSCRIBER_PORT" "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel" t || fail_setup "built-in copy"

@@ -5,11 +5,10 @@
 # Expected: `adopt` neither advises nor accepts the LSN of the promotion.
 # Actual: it refuses the correct LSN because of a later TRUNCATE, advises that of the promotion, and commits are applied twice.
 # Cause: internal/cli/adopt/fork.go, wasSliceWritten, takes absent statistics for proof of no write, also after a crash.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_server publisher "$PUBLISHER_PORT"
 query_publisher "CREATE TABLE events (id int)" "CREATE TABLE staging (id int)" "CREATE PUBLICATION p FOR TABLE events, staging"
 write_config; start_relay
-is_relay_streaming() { [ "$("$PGFANOUT" status --json | jq -r '.relays[0].state')" = streaming ]; }
 wait_until 30 is_relay_streaming 2>/dev/null || fail_setup relay
 create_base_backup "$PUBLISHER_PORT" subscriber "$SUBSCRIBER_PORT" -R
 run_pg_ctl subscriber start && has_result "$SUBSCRIBER_PORT" "SELECT pg_promote()" t || fail_setup "promote the backup"
@@ -27,5 +26,5 @@ if ! run_command adopt s --lsn "$LSN"; then
   run_command adopt s --lsn "$ADVISED_LSN" || exit_with_result
 fi
 start_applier
-run_command wait --timeout 20s && compare_rows "SELECT id FROM events ORDER BY id"
+run_command wait --timeout 20s && expect_equal_rows "SELECT id FROM events ORDER BY id"
 exit_with_result

@@ -11,7 +11,6 @@ query_publisher "CREATE TABLE parcel (id int PRIMARY KEY); CREATE TABLE bill (id
 printf '%s\n' "[publisher]" "dsn = \"$(format_dsn "$PUBLISHER_PORT")\"" "[[relay]]" 'name = "relay1"' "address = \"127.0.0.1:$RELAY_PORT\"" \
   'data_directory = "relay"' "[[subscription]]" 'name = "s"' 'publications = ["p"]' "dsn = \"$(format_dsn "$SUBSCRIBER_PORT")\"" >pgfanout.toml
 "$PGFANOUT" relay relay1 >>relay.log 2>&1 &
-is_relay_streaming() { [ "$("$PGFANOUT" status --json | jq -r '.relays[0].state')" = streaming ]; }
 wait_until 30 is_relay_streaming 2>/dev/null || fail_setup relay
 runuser -u postgres -- "$PG_BIN/pg_basebackup" -d "$(format_dsn "$PUBLISHER_PORT")" -D subscriber -c fast -N -R || fail_setup pg_basebackup
 echo "port=$SUBSCRIBER_PORT" >>subscriber/postgresql.conf

@@ -7,7 +7,7 @@
 # Actual: the row is lost silently, and wait exits with 0. In the variant the verdict is a permanent conflict, "ended manually".
 # Cause: order.Recover in internal/apply/order/recovery.go applies CrashState only to own transactions. EndAdopted commits the restored one,
 #   whose rows the reader has marked as aborted.
-. "$(dirname "$0")/../lib/tools.sh"
+. "$(dirname "$0")/../lib.sh"
 start_server publisher "$PUBLISHER_PORT"; start_server subscriber "$SUBSCRIBER_PORT" fsync=on
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 query_subscriber "CREATE SUBSCRIPTION builtin CONNECTION '$(format_dsn "$PUBLISHER_PORT")' PUBLICATION p WITH (two_phase = true)" 2>/dev/null

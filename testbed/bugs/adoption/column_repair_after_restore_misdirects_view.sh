@@ -5,14 +5,8 @@
 # Effect: the subscription stops. After the repair SQL the table is correct, but a view permanently reads the wrong columns, and `wait` succeeds.
 # Cause: in a copy, ListOccupiedRenames (internal/apply/ddl/occupiednames.go) takes the renamed column without a record for a subscriber-only one.
 . "$(dirname "$0")/../lib.sh"
-restore_subscriber() {
-  "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$SUBSCRIBER_PORT")" &&
-    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
-    query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
-}
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
-# apply_repair_sql runs the repair SQL of a stop, and ends the script if the subscription stays stopped. Each variant forbids that.
-apply_repair_sql() {
+# repair_or_record_stop runs the repair SQL of a stop, and ends the script if the subscription stays stopped. Each variant forbids that.
+repair_or_record_stop() {
   wait_until 25 has_settled || fail_setup "neither current nor blocked"
   local repair_sql; repair_sql=$(get_status_field failure.repair_sql)
   [ "$repair_sql" = null ] || { echo "repair SQL: $repair_sql"; query_subscriber "$repair_sql"; }
@@ -21,7 +15,6 @@ apply_repair_sql() {
   [ -z "${VARIANT:-}" ] || record_fault "the subscription stops at DDL that the subscriber already has"
   exit_with_result
 }
-has_relay_reached_lsn() { has_result "$PUBLISHER_PORT" "SELECT '$("$PGFANOUT" status --json | jq -r '.relays[0].end_lsn')'::pg_lsn >= '$1'" t; }
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, price int, new_price int)" "CREATE VIEW prices AS TABLE item"
 query_publisher "INSERT INTO item VALUES (1, 10, 20)" "CREATE PUBLICATION p FOR TABLE item"
@@ -32,7 +25,7 @@ reuse_sql="ALTER TABLE item RENAME new_price TO price"; [ "${VARIANT:-}" != adde
 query_both "ALTER TABLE item RENAME price TO former_price" "$reuse_sql"
 wait_until 20 has_relay_reached_lsn "$(query_publisher "SELECT pg_current_wal_lsn()")" || fail_setup "the relay lacks the migration"
 start_applier
-apply_repair_sql
+repair_or_record_stop
 actual=$(query_subscriber "TABLE prices")
 [ "$actual" = "1|10|20" ] || record_fault "view prices: expected 1|10|20, actual $actual; $(print_status)"
 [ "${VARIANT:-}" != added ] || exit_with_result

@@ -6,11 +6,6 @@
 # Effect: the subscription is `streaming` and `wait` succeeds without the rows: permanently for the partition, and until the next row change for the table.
 # Cause: check_table_files (internal/apply/store/functions/table_files.sql) discards the restored records, and looks only for a TRUNCATE of an existing leaf.
 . "$(dirname "$0")/../lib.sh"
-restore_subscriber() {
-  "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$SUBSCRIBER_PORT")" &&
-    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
-    query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
-}
 # stop_applier_with_markers MARKER_COUNT repeats a stop whose final check has exceeded its timeout on a loaded machine.
 stop_applier_with_markers() {
   for _ in 1 2; do

@@ -7,7 +7,7 @@
 #   --single-transaction it fails as a whole. Otherwise the subscription is in `conflict` permanently, and `resync` does not help.
 # Cause: the rows of dropped tables stay in pgfanout.replicated_tables, replicated_columns and owned_objects
 #   (internal/apply/store/migrations/001_initial.sql:36). pg_dump writes such a regclass as a number, which is another table's OID afterwards.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 create_partitions() { for day in $(seq "$1" "$2"); do echo "CREATE TABLE events_$day PARTITION OF events FOR VALUES IN ($day); INSERT INTO events VALUES ($day);"; done | query_publisher; }
 query_publisher "CREATE TABLE events (day int PRIMARY KEY, note text NOT NULL DEFAULT '') PARTITION BY LIST (day)" "CREATE PUBLICATION p FOR TABLE events"
@@ -23,7 +23,7 @@ stop_applier; start_server restored "$BUILTIN_PORT"
 run_pg_ctl subscriber stop; SUBSCRIBER_PORT=$BUILTIN_PORT; write_config; start_applier
 create_partitions 121 121
 if run_command wait --timeout 20s; then
-  compare_rows "SELECT count(*), sum(day) FROM events"
+  expect_equal_rows "SELECT count(*), sum(day) FROM events"
 else
   record_fault "the restored subscriber does not continue"
   run_command resync s; run_command wait --timeout 15s

@@ -6,19 +6,6 @@
 #   The variant stops, and its repair SQL leaves the renamed column NULL.
 # Cause: recordColumns (internal/apply/unrecordedcolumns.go) matches columns by name, and RenameColumns then trusts those records instead of copying.
 . "$(dirname "$0")/../lib.sh"
-restore_subscriber() {
-  "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$SUBSCRIBER_PORT")" &&
-    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
-    query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
-}
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
-# apply_repair_sql runs the repair SQL of a stop, and ends the script if the subscription stays stopped.
-apply_repair_sql() {
-  wait_until 25 has_settled || fail_setup "neither current nor blocked"
-  local repair_sql; repair_sql=$(get_status_field failure.repair_sql)
-  [ "$repair_sql" = null ] || { echo "repair SQL: $repair_sql"; query_subscriber "$repair_sql"; }
-  wait_for_subscriber 20 || { echo "explicit stop: $(print_status)"; exit_with_result; }
-}
 start_servers
 query_both "CREATE TABLE location (id int PRIMARY KEY, latitude int, longitude int)"
 query_publisher "INSERT INTO location VALUES (1, 10, 20)" "CREATE PUBLICATION p FOR TABLE location"

@@ -6,12 +6,6 @@
 # Cause: recordColumns (internal/apply/unrecordedcolumns.go) marks the columns as matched by name, so an exchange needs a copy,
 #   which this publication does not permit automatically.
 . "$(dirname "$0")/../lib.sh"
-restore_subscriber() {
-  "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$SUBSCRIBER_PORT")" &&
-    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
-    query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
-}
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
 start_servers
 query_both "CREATE TABLE location (id int PRIMARY KEY, latitude int, longitude int)"
 query_publisher "INSERT INTO location VALUES (1, 10, 20)" "CREATE PUBLICATION p FOR TABLE location WITH (publish = 'insert, update')"

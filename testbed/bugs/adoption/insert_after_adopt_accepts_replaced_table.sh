@@ -5,7 +5,7 @@
 # Effect: the subscription is `streaming` and `wait` succeeds, although all earlier rows or values are missing.
 # Cause: IsTableReplaced (internal/apply/store/tables.go) and checkColumnNumbers (internal/apply/columns.go) need rows of pgfanout.replicated_columns,
 #   which `adopt` does not write and a restore invalidates. The INSERT claims the empty table, which ends the stop of check_table_files.
-. "$(dirname "$0")/../lib/adoption.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, note text)"
 query_publisher "INSERT INTO t VALUES (1, 'a'), (2, 'b')" "CREATE PUBLICATION p FOR TABLE t"
@@ -18,8 +18,8 @@ else
   query_subscriber "ALTER TABLE t DROP note; ALTER TABLE t ADD note text"
 fi
 query_publisher "INSERT INTO t VALUES (3, 'c')"
-has_settled() { wait_for_subscriber 1 || [ "$(get_status_field error_lsn)" != null ]; }
-wait_until 20 has_settled
+is_current_or_failed() { wait_for_subscriber 1 || [ "$(get_status_field error_lsn)" != null ]; }
+wait_until 20 is_current_or_failed
 print_status
 if wait_for_subscriber 2; then record_fault "wait succeeds, but the subscriber has $(query_subscriber "SELECT array_agg(t ORDER BY id) FROM t")"; fi
 exit_with_result

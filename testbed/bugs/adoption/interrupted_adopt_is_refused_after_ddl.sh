@@ -7,12 +7,12 @@
 #   the adopted subscriber for a table that the applier would create, and does not say that the disabled subscription and its slot remain.
 # Cause: resolveTargets (internal/cli/adopt/adopt.go) and checkSource (builtin.go) use the publisher's present slice instead of that at the
 #   subscription's position, and resolveTargets precedes isHandoverStored.
-. "$(dirname "$0")/../lib/deployment.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers wal_retrieve_retry_interval=200ms
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"
 query_publisher "CREATE PUBLICATION p FOR TABLES IN SCHEMA public"
 query_subscriber "CREATE SUBSCRIPTION builtin CONNECTION '$(format_dsn "$PUBLISHER_PORT")' PUBLICATION p" 2>/dev/null
-write_configuration; start_relay relay1; start_relay relay2
+write_monitored_config; start_relay relay1; start_relay relay2
 wait_until 30 grep -q "receiving WAL" relay1.log && wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT srsubstate FROM pg_subscription_rel" r || fail_setup "first start"
 query_publisher "INSERT INTO orders VALUES (1)"
 wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM orders" 1 || fail_setup "built-in replication"

@@ -5,7 +5,7 @@
 # Effect: nothing is renamed, and a copy overwrites the columns by name. A view that both servers have silently returns other values than on the
 #   publisher, and a stale column stays.
 # Cause: RenameColumns (internal/apply/ddl/column.go) falls back to a copy if pgfanout.replicated_columns has no valid record; only a row change or a copy writes one.
-. "$(dirname "$0")/../lib/adoption.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, price int, price_gross int)" "CREATE VIEW prices (id, net, gross) AS TABLE t"
 query_publisher "INSERT INTO t VALUES (1, 100, 119)" "CREATE PUBLICATION p FOR TABLE t"

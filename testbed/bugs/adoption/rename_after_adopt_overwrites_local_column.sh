@@ -4,8 +4,7 @@
 #   renames a column to the name of a subscriber-only column. CONTROL=1 updates one row first.
 # Effect: an automatic copy silently overwrites every subscriber-only value; the subscription stays `streaming`.
 # Cause: RenameColumns (internal/apply/ddl/column.go) requests a copy without CopyReason.LocalColumn if pgfanout.replicated_columns has no valid record.
-. "$(dirname "$0")/../lib/adoption.sh"
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, remark text)"
 query_publisher "INSERT INTO t VALUES (1, 'publisher'), (2, 'publisher')" "CREATE PUBLICATION p FOR TABLE t"

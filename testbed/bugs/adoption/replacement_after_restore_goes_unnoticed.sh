@@ -6,11 +6,6 @@
 # Cause: check_table_files (internal/apply/store/functions/table_files.sql) looks for a successor of a restored table only if that no longer exists,
 #   and compares only the number of its leaves.
 . "$(dirname "$0")/../lib.sh"
-restore_subscriber() {
-  "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$SUBSCRIBER_PORT")" &&
-    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
-    query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
-}
 schema_sql="CREATE TABLE t (id int PRIMARY KEY)" partition_sql="CREATE TABLE t1 PARTITION OF t FOR VALUES FROM (0) TO (10)"
 replacement_sql="ALTER TABLE t RENAME TO t_old; $schema_sql"
 [ "${VARIANT:-}" != partition ] || schema_sql+=" PARTITION BY RANGE (id); $partition_sql" replacement_sql="DROP TABLE t1; $partition_sql"

@@ -6,7 +6,7 @@
 # Actual: the payment is absent, later commits apply, the state is streaming, and wait exits with 0.
 # Cause: internal/apply/store/adopted.go:43 (EndAdopted) takes the status "committed" of local_xid as proof that the database has the rows.
 #   In another cluster, that XID would be an unrelated transaction.
-. "$(dirname "$0")/../lib/tools.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE payments (id int PRIMARY KEY)"
 query_publisher "CREATE PUBLICATION p FOR TABLE payments"
@@ -30,6 +30,6 @@ stop_applier
 "$PG_BIN/pg_restore" --clean --single-transaction -d "$(format_dsn "$SUBSCRIBER_PORT")" backup.dump || fail_setup pg_restore
 start_applier
 query_publisher "INSERT INTO payments VALUES (3)"
-run_command wait --timeout 10s && compare_rows "SELECT id FROM payments ORDER BY id"
+run_command wait --timeout 10s && expect_equal_rows "SELECT id FROM payments ORDER BY id"
 print_status
 exit_with_result

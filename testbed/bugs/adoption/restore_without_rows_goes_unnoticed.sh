@@ -37,7 +37,6 @@ query_subscriber "ALTER TABLE t ADD CHECK (is_valid(id))" || fail_setup "the con
 "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
   "$PG_BIN/psql" -Xq -f subscriber.sql "$(format_dsn "$SUBSCRIBER_PORT")" >/dev/null || fail_setup "restore"
 start_applier
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
 wait_until 60 has_settled || fail_setup "neither streaming nor blocked"
 row_count=$(query_subscriber "SELECT count(*) FROM t")
 if [ "$row_count" = "$expected_count" ]; then

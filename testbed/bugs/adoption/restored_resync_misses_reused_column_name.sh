@@ -6,12 +6,6 @@
 # Cause: requireNoRestoredRename (internal/apply/occupiednames.go) suspects only the columns whose names are no longer published, and
 #   checkRestoredOrder (internal/apply/missedrenames.go) only a permutation of names.
 . "$(dirname "$0")/../lib.sh"
-restore_subscriber() {
-  "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$SUBSCRIBER_PORT")" &&
-    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
-    query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
-}
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, price int, new_price int)" "CREATE VIEW prices AS SELECT price FROM item"
 query_publisher "INSERT INTO item VALUES (1, 10, 20)" "CREATE PUBLICATION p FOR TABLE item"

@@ -7,13 +7,8 @@
 # Cause: checkRestoredOrder (internal/apply/missedrenames.go) removes amount_new from actualNames and keeps the dropped column's counterpart,
 #   so both lists have the same names in another order.
 . "$(dirname "$0")/../lib.sh"
-restore_subscriber() {
-  "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$SUBSCRIBER_PORT")" &&
-    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
-    query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
-}
 has_new_repair_sql() { repair_sql=$(get_status_field failure.repair_sql); [ "$repair_sql" != null ] && [ "$repair_sql" != "$previous_repair_sql" ]; }
-has_settled() { repair_sql=null; wait_for_subscriber 1 || has_new_repair_sql; }
+is_current_or_repairable() { repair_sql=null; wait_for_subscriber 1 || has_new_repair_sql; }
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, amount int, quantity int, amount_new int)"
 query_subscriber "CREATE VIEW quantities AS SELECT quantity FROM item"
@@ -26,7 +21,7 @@ query_publisher "ALTER TABLE item DROP amount" "ALTER TABLE item RENAME amount_n
 start_applier
 previous_repair_sql=
 for _ in 1 2 3; do
-  wait_until 40 has_settled || fail_setup "neither current nor blocked with repair SQL: $(print_status)"
+  wait_until 40 is_current_or_repairable || fail_setup "neither current nor blocked with repair SQL: $(print_status)"
   [ "$repair_sql" != null ] || break
   echo "repair SQL: $repair_sql"
   query_subscriber "$repair_sql" || fail_setup "the repair SQL"

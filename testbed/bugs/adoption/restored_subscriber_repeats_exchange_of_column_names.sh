@@ -4,12 +4,6 @@
 # Effect: a view of the subscriber permanently reads each column in place of the other, and `wait` and `verify` succeed.
 # Cause: without valid column records, the applier matches the columns by the names before the exchange, and exchanges them again.
 . "$(dirname "$0")/../lib.sh"
-restore_subscriber() {
-  "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$SUBSCRIBER_PORT")" &&
-    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
-    query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
-}
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, price int, new_price int)" "CREATE VIEW prices AS TABLE item"
 query_publisher "INSERT INTO item VALUES (1, 10, 20)" "CREATE PUBLICATION p FOR TABLE item"

@@ -6,7 +6,7 @@
 # Effect: the copy silently overwrites the subscriber-only values, and a view of the renamed column returns stale values from then on.
 # Cause: requireNoOverwrittenColumn (internal/apply/retirement.go) and the renames of a resync need valid rows of pgfanout.replicated_columns.
 #   Those have attnums but no names, so a restore invalidates them.
-. "$(dirname "$0")/../lib/adoption.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, price int)" "CREATE VIEW prices AS SELECT price FROM t"
 query_publisher "INSERT INTO t VALUES (1, 100)" "CREATE PUBLICATION p FOR TABLE t"
@@ -18,7 +18,6 @@ query_publisher "ALTER TABLE t RENAME price TO amount"
 [ "${VARIANT:-}" = rename ] || query_publisher "ALTER TABLE t ADD note text DEFAULT 'publisher'"
 "$PGFANOUT" resync s || fail_setup "resync"
 start_applier
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
 wait_until 30 has_settled || fail_setup "neither streaming nor blocked"
 print_status
 requests_rename() { [[ $(get_status_field error) = *"give that column the new name"* ]]; }

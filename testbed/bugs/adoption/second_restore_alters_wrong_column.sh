@@ -5,14 +5,6 @@
 # Effect: the applier silently renames or drops the next column instead, which has subscriber-only values. `wait` succeeds.
 # Cause: both restores give the table the same OID, so recorded_oid = table_oid (internal/apply/store/columns.go) accepts the attnums that the restore has shifted.
 . "$(dirname "$0")/../lib.sh"
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
-# apply_repair_sql runs the repair SQL of a stop, and ends the script if the subscription stays stopped.
-apply_repair_sql() {
-  wait_until 25 has_settled || fail_setup "neither current nor blocked"
-  local repair_sql; repair_sql=$(get_status_field failure.repair_sql)
-  [ "$repair_sql" = null ] || { echo "repair SQL: $repair_sql"; query_subscriber "$repair_sql"; }
-  wait_for_subscriber 20 || { echo "explicit stop: $(print_status)"; exit_with_result; }
-}
 # move_subscriber FORMER_NAME NEW_NAME
 move_subscriber() {
   stop_applier

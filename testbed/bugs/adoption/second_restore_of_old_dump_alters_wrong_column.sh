@@ -7,11 +7,6 @@
 # Cause: the dump lacks the row restoreMarkerNumber (internal/apply/store/droppedcolumns.go), and both restores give the table the same OID,
 #   so the attnums that the restore has shifted count as valid.
 . "$(dirname "$0")/../lib.sh"
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
-accept_explicit_stop() {
-  wait_until 25 has_settled || fail_setup "neither current nor blocked"
-  ! has_state blocked || { echo "explicit stop: $(print_status)"; exit_with_result; }
-}
 # move_subscriber FORMER_NAME NEW_NAME
 move_subscriber() {
   local flags=(); [ ! -e schema.sql ] || flags=(--data-only --disable-triggers)
@@ -40,7 +35,7 @@ if [ "${VARIANT:-}" = drop ]; then
 else
   query_publisher "ALTER TABLE item RENAME price TO amount"; expected='{"id":1,"amount":2,"rating":99}'
 fi
-accept_explicit_stop
+exit_if_blocked
 actual=$(query_subscriber "SELECT to_json(item) FROM item")
 [ "$actual" = "$expected" ] || record_fault "item: expected $expected, actual $actual; $(print_status)"
 exit_with_result

@@ -4,7 +4,7 @@
 #   blue-green reload. CONTROL=1 updates one row first.
 # Effect: the automatic copy silently deletes the dropped table's rows; there is no NAME_retired_N.
 # Cause: `adopt` records no publisher OID, so Table.Follows (internal/apply/ddl/table.go) takes the successor for the same table.
-. "$(dirname "$0")/../lib/adoption.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, note text)"
 query_publisher "INSERT INTO t VALUES (1, 'former_value')" "CREATE PUBLICATION p FOR TABLE t"

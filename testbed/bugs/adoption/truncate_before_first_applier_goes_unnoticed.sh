@@ -5,8 +5,8 @@
 # Effect: the subscription is `streaming` and `wait` succeeds, although the table is empty.
 # Cause: `adopt` writes no row of pgfanout.table_files, and check_table_files discards a restored row without comparing its has_rows.
 . "$(dirname "$0")/../lib.sh"
-# create_subscription leaves subscription s without an applier, after an adoption or, with VARIANT=restore, after a dump and restore of the subscriber.
-create_subscription() {
+# restore_or_adopt_subscription leaves subscription s without an applier, after an adoption or, with VARIANT=restore, after a dump and restore of the subscriber.
+restore_or_adopt_subscription() {
   if [ -n "${VARIANT:-}" ]; then
     start_replication
     stop_applier
@@ -23,12 +23,11 @@ create_subscription() {
     wait_until 30 is_relay_streaming && "$PGFANOUT" adopt s --from-subscription builtin || fail_setup "adopt"
   fi
 }
-is_relay_streaming() { [ "$("$PGFANOUT" status --json 2>/dev/null | jq -r ".relays[0].state")" = streaming ]; }
 
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)" "CREATE TABLE queue (id int PRIMARY KEY)"
 query_publisher "INSERT INTO t VALUES (1), (2)" "CREATE PUBLICATION p FOR TABLE t, queue"
-create_subscription
+restore_or_adopt_subscription
 if [ "${VARIANT:-}" = intact ]; then
   start_applier
   wait_for_subscriber 60 || record_fault "a complete restore stops: $(print_status)"
@@ -37,7 +36,6 @@ fi
 if is_control; then start_applier; wait_for_subscriber 30 || fail_setup "first applier"; stop_applier; fi
 query_subscriber "TRUNCATE t"
 start_applier
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
 wait_until 30 has_settled || fail_setup "neither streaming nor blocked"
 if wait_for_subscriber 2; then record_fault "wait succeeds, but the subscriber has $(query_subscriber "SELECT count(*) FROM t") of 2 rows"; fi
 "$PGFANOUT" resync s --table public.t && wait_for_subscriber 60 && "$PGFANOUT" verify s || record_fault "the remedy fails: $(print_status)"

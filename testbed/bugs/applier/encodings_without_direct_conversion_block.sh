@@ -4,7 +4,7 @@
 # Expected: the rows arrive.
 # Actual: check fails and the subscription is blocked with 'invalid value for parameter "client_encoding"'; the remedy is another encoding.
 # Cause: internal/base/sqlconn/sqlconn.go sets client_encoding to the publisher's encoding, and PostgreSQL has a direct conversion for few pairs without UTF8.
-. "$(dirname "$0")/../lib/decoder.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 subscriber_encoding=LATIN1
 if is_control; then subscriber_encoding=UTF8; fi

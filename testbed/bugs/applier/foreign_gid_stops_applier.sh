@@ -3,11 +3,6 @@
 # a character that the encoding of the publisher lacks. Cause: it reads every GID of pg_prepared_xacts in that encoding.
 . "$(dirname "$0")/../lib.sh"
 export PGCLIENTENCODING=UTF8
-# set_encoding PORT ENCODING
-set_encoding() {
-  "$PG_BIN/psql" -Xq -v ON_ERROR_STOP=1 "$(format_dsn "$1") dbname=template1" -c "DROP DATABASE postgres" \
-    -c "CREATE DATABASE postgres TEMPLATE template0 ENCODING '$2' LOCALE 'C'" || fail_setup "encoding $2"
-}
 start_servers
 set_encoding "$PUBLISHER_PORT" LATIN1
 gid=заказ; is_control && gid=order

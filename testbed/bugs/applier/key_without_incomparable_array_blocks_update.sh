@@ -5,7 +5,7 @@
 # Effect: the subscription is blocked with "could not identify an equality operator for type box", without repair SQL.
 # Cause: chooseKey in internal/apply/target/indexes.go accepts the narrower index as the key, but leaves the box[] column in matchColumns, which
 #   a keyed statement compares with the operator =.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE item (id int, bounds box[], amount int, PRIMARY KEY (id, bounds))"
 set_up_publisher "INSERT INTO item VALUES (1, '{(1,1),(0,0)}', 0)" "CREATE PUBLICATION p FOR TABLE item"

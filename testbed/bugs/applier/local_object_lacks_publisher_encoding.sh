@@ -15,13 +15,12 @@ case ${VARIANT:-} in
   view) LOCAL_SQL="CREATE VIEW report AS SELECT price || '$NAME' FROM item" CHANGE_SQL="ALTER TABLE item ALTER price TYPE bigint" ;;
   *) LOCAL_SQL="ALTER TABLE item ADD $NAME int" ;;
 esac
-is_current_or_stopped() { wait_for_subscriber 1 || has_state blocked || has_state conflict; }
 start_servers
 query_publisher '\c template1' "DROP DATABASE postgres" "CREATE DATABASE postgres TEMPLATE template0 ENCODING 'LATIN1' LOCALE 'C'" || fail_setup "encoding LATIN1"
 query_both "CREATE TABLE item (id int PRIMARY KEY, price int)"
 query_publisher "CREATE PUBLICATION p FOR TABLE item"
 start_replication
 query_subscriber "$LOCAL_SQL" && query_publisher "$CHANGE_SQL" || fail_setup "$LOCAL_SQL"
-wait_until 30 is_current_or_stopped || fail_setup "the subscription is neither current nor stopped"
+wait_until 30 is_current_or_stopped 1 || fail_setup "the subscription is neither current nor stopped"
 ! print_status | grep 22P05 || record_fault "a local object has stopped the subscription with an encoding error"
 exit_with_result

@@ -7,7 +7,7 @@
 #   which makes each query under a policy fail. That lasts until the pooler closes the backend.
 # Cause: internal/base/sqlconn/settings.go (buildSettingsScript) sets about 30 parameters for the session before
 #   internal/apply/pool.go:45 (requireSessionPooling) tests the mode, and nothing resets them.
-. "$(dirname "$0")/../lib/copies.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 POOLER_PORT=$((BASE_PORT + 4)) POOL_MODE=transaction; is_control && POOL_MODE=session
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"

@@ -4,11 +4,6 @@
 # Cause: the applier holds each value and its whole UTF-8 at once.
 . "$(dirname "$0")/../lib.sh"
 export PGCLIENTENCODING=UTF8
-# set_encoding PORT ENCODING
-set_encoding() {
-  "$PG_BIN/psql" -Xq -v ON_ERROR_STOP=1 "$(format_dsn "$1") dbname=template1" -c "DROP DATABASE postgres" \
-    -c "CREATE DATABASE postgres TEMPLATE template0 ENCODING '$2' LOCALE 'C'" || fail_setup "encoding $2"
-}
 start_servers
 ENCODING=WIN1252 TYPE=text VALUE="repeat('café creme', 15 * 1024 * 1024)"
 case ${VARIANT:-} in

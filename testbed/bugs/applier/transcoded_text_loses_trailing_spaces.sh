@@ -7,9 +7,6 @@
 # Cause: appendTranscoded in internal/apply/target/transcoding.go passes text to checkLength after the conversion has overwritten it in place.
 . "$(dirname "$0")/../lib.sh"
 export PGCLIENTENCODING=UTF8
-# set_encoding PORT ENCODING
-set_encoding() { run_sql "$1" '\c template1' "DROP DATABASE postgres" "CREATE DATABASE postgres TEMPLATE template0 ENCODING '$2' LOCALE 'C'" || fail_setup "encoding $2"; }
-is_current_or_blocked() { wait_for_subscriber 1 || has_state blocked; }
 VALUE='cafés '; is_control && VALUE='cafes '
 start_servers
 set_encoding "$PUBLISHER_PORT" WIN1252
@@ -18,7 +15,7 @@ query_publisher "CREATE TABLE item (id int PRIMARY KEY, label text)" "CREATE PUB
 query_subscriber "CREATE TABLE item (id int PRIMARY KEY, label varchar(5))"
 start_replication
 query_publisher "INSERT INTO item VALUES (1, '$VALUE')"
-wait_until 30 is_current_or_blocked || fail_setup "the subscription is neither current nor blocked"
+wait_until 30 has_settled || fail_setup "the subscription is neither current nor blocked"
 has_state blocked || has_result "$SUBSCRIBER_PORT" "SELECT label FROM item" "$VALUE" ||
   record_fault "label: expected '$VALUE', actual '$(query_subscriber "SELECT label FROM item")': $(print_status)"
 exit_with_result

@@ -4,11 +4,6 @@
 # Cause: the Go tables that charset.ToUTF8 uses for most parts of ISO 8859 omit the C1 control characters.
 . "$(dirname "$0")/../lib.sh"
 export PGCLIENTENCODING=UTF8
-# set_encoding PORT ENCODING
-set_encoding() {
-  "$PG_BIN/psql" -Xq -v ON_ERROR_STOP=1 "$(format_dsn "$1") dbname=template1" -c "DROP DATABASE postgres" \
-    -c "CREATE DATABASE postgres TEMPLATE template0 ENCODING '$2' LOCALE 'C'" || fail_setup "encoding $2"
-}
 start_servers
 set_encoding "$PUBLISHER_PORT" LATIN9; set_encoding "$SUBSCRIBER_PORT" LATIN1
 byte=92; is_control && byte=e9

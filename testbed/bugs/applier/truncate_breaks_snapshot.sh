@@ -4,7 +4,7 @@
 # Expected: the snapshot has the old rows, as with DELETE (the control), or the reader fails.
 # Actual: it has the old total and no rows, a state that no commit produced. A reader of the publisher has the same anomaly.
 # Cause: internal/apply/target/truncate.go:23 replays TRUNCATE as TRUNCATE, which is not MVCC-safe.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE items (id int PRIMARY KEY, amount int)" "CREATE TABLE totals (id int PRIMARY KEY, item_count int)"
 set_up_publisher "INSERT INTO items SELECT generate_series(1, 3), 1" "INSERT INTO totals VALUES (1, 3)" "CREATE PUBLICATION p FOR TABLE items, totals"

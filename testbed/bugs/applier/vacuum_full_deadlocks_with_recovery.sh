@@ -17,7 +17,6 @@ printf '%s\n' "BEGIN;" "INSERT INTO t DEFAULT VALUES;" "INSERT INTO events VALUE
 statement="VACUUM FULL pgfanout.positions, pgfanout.markers"
 [ "${VARIANT:-}" != database ] || statement="VACUUM FULL"
 ! is_control || statement=${statement/ FULL/}
-has_exited() { ! kill -0 "$1" 2>/dev/null; }
 while [ "$SECONDS" -lt 38 ] && [ "$FAULT_COUNT" = 0 ]; do
   "$PGFANOUT" resync s --table events >>resync.log 2>&1 &
   query_subscriber "$statement" >>vacuum.log 2>&1 &

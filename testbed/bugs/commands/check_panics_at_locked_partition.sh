@@ -5,7 +5,7 @@
 # Actual: it panics with a nil pointer dereference.
 # Cause: listUnlockedTargets in internal/cli/check/tables.go removes the partition from the targets, so countLeaves in
 #   internal/cli/provision/parents.go finds no table for it.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY RANGE (id)" "CREATE TABLE orders_1 PARTITION OF orders FOR VALUES FROM (0) TO (100)" \
   "CREATE TABLE orders_2 PARTITION OF orders FOR VALUES FROM (100) TO (200)" "CREATE PUBLICATION p FOR TABLE orders"

@@ -14,7 +14,6 @@ wait_for_subscriber 10 || fail_setup prepare
 stop_applier; kill "$RELAY_PID"; wait "$RELAY_PID"
 sed -i "/port=$SUBSCRIBER_PORT/d" pgfanout.toml
 "$PGFANOUT" relay relay1 >>relay.log 2>&1 &
-is_relay_streaming() { [ "$("$PGFANOUT" status --json 2>/dev/null | jq -r '.relays[0].state')" = streaming ]; }
 wait_until 15 is_relay_streaming || fail_setup "restart the relay"
 "$PGFANOUT" drop s || record_fault "drop refused a slot with two_phase = false"
 exit_with_result

@@ -4,7 +4,7 @@
 # Expected: it names the standby, the subscription continues without that, and a second drop succeeds.
 # Actual: it fails with a timeout, but has ended the subscription.
 # Cause: dropSubscription (cli/drop.go) deletes the subscriber's position before the relay's commit, which awaits the standby.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"
 start_configured_replication

@@ -4,7 +4,7 @@
 # Expected: `verify --schema` and `promote` succeed, as with 0.3.0.
 # Actual: both fail with "canceling statement due to lock timeout", which names no object, for as long as that transaction lasts.
 # Cause: readLastValues in internal/cli/schemadiff/sequencevalues.go now calls pg_sequence_last_value for every sequence of the database.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id serial PRIMARY KEY)" "CREATE TABLE imports (id serial PRIMARY KEY)"
 query_publisher "INSERT INTO orders DEFAULT VALUES" "CREATE PUBLICATION p FOR TABLE orders"

@@ -4,12 +4,12 @@
 # Expected: it refuses while a host of the dsn is unreachable.
 # Actual: it promotes the former primary without a warning and drops the slot, so the current primary never gets the row.
 # Cause: internal/apply/failover.go:76 requires an answer of every host only while no relay answers.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"
-SUBSCRIBER_DSN=$(format_two_host_dsn "$SUBSCRIBER_PORT" "$PROXY_PORT"); start_configured_replication
+SUBSCRIBER_DSN=$(format_hosts_dsn "$SUBSCRIBER_PORT" "$PROXY_PORT"); start_configured_replication
 start_standby standby "$STANDBY_PORT" "$SUBSCRIBER_PORT"
-is_control && { start_proxy "$PROXY_PORT" "$STANDBY_PORT"; stop_applier; }
+is_control && { start_socat_proxy "$PROXY_PORT" "$STANDBY_PORT"; stop_applier; }
 promote_standby "$STANDBY_PORT"
 is_control && start_applier
 set_up_publisher "INSERT INTO t VALUES (1)"

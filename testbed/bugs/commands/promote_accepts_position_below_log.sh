@@ -6,7 +6,7 @@
 # Actual: "it is ready for writes" with 0 of 100 rows, and the slot of the healthy subscriber is dropped.
 # Cause: internal/cli/cutover.go:131 raises the start of the examined range to FloorLSN, even above the subscriber's position. checkRows
 #   never compares that position with the LSN for which promote has waited.
-. "$(dirname "$0")/../lib/tools.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"
 query_publisher "CREATE TABLE others (note text)" "CREATE PUBLICATION p FOR TABLE orders" "CREATE PUBLICATION q FOR TABLE others"

@@ -5,7 +5,7 @@
 # Actual: "it is ready for writes" and exit code 0, without a warning. The slot is dropped, and the later commits never arrive.
 # Cause: internal/cli/cutover.go:82 (checkRows) sees only a commit in the few milliseconds between the fence and its own read of the
 #   publisher's LSN. It considers neither open transactions nor the commits during the later comparison of schema and sequences.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE orders"
 start_replication

@@ -4,7 +4,7 @@
 # Expected: a refusal, or the publisher rejects the job's next write.
 # Actual: "it is ready for writes" and exit code 0. The job's next commit never arrives.
 # Cause: the quiet period ends after at most 30 s, and promote does not block the publisher's writers.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE orders"
 start_replication
@@ -15,6 +15,6 @@ if run_command promote s; then
   row_count=$(query_subscriber "SELECT count(*) FROM orders")
   has_job_run() { grep -q "has been promoted" job.log || has_result "$PUBLISHER_PORT" "SELECT count(*) > $row_count FROM orders" t; }
   wait_until 90 has_job_run || fail_setup "the job has ended"
-  compare_rows "SELECT count(*) FROM orders"
+  expect_equal_rows "SELECT count(*) FROM orders"
 fi
 exit_with_result

@@ -5,7 +5,7 @@
 # Expected: promote succeeds, as with 0.3.0.
 # Actual: it exits with 1, "permission denied for schema hr", and the GRANT that it prints does not help.
 # Cause: readLastValues in internal/cli/schemadiff/sequencevalues.go now selects the sequences of all tables, and FollowStandalone fails for them.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id serial PRIMARY KEY)" "CREATE SCHEMA hr" "CREATE TABLE hr.employees (id serial PRIMARY KEY)"
 query_publisher "INSERT INTO orders DEFAULT VALUES" "CREATE PUBLICATION p FOR TABLE orders"

@@ -6,7 +6,7 @@
 # Actual: "it is ready for writes" and exit code 0, without a warning. The slot is dropped, and the commits never arrive.
 # Cause: internal/cli/cutover.go:78 returns nil if the credential may not read the change log. That omits the test for later
 #   commits together with the test for transactions in doubt.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE orders"
 write_config; sed -i '1i credentials_directory = "credentials"' pgfanout.toml

@@ -5,14 +5,14 @@
 # Expected: the subscription continues on the successor.
 # Actual: the relay has already abandoned the successor for all subscriptions.
 # Cause: resetSlot in internal/relay/slots.go calls abandonSuccessor before RequireSynchronousStandby.
-. "$(dirname "$0")/../lib/histories.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers wal_keep_size=256MB
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
-create_standby "$PUBLISHER_PORT"
+create_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"
 query_publisher "ALTER SYSTEM SET synchronous_standby_names = 'standby'" "SELECT pg_reload_conf()" >/dev/null
-start_processes "$(format_hosts_dsn "$PUBLISHER_PORT")" "$(format_dsn "$SUBSCRIBER_PORT")"
+PUBLISHER_DSN=$(format_hosts_dsn "$PUBLISHER_PORT" "$STANDBY_PORT") SUBSCRIBER_DSN=$(format_dsn "$SUBSCRIBER_PORT") start_configured_replication 30
 sleep 3
-promote_standby publisher "$PUBLISHER_PORT"
+switch_to_standby publisher "$PUBLISHER_PORT"
 run_sql "$STANDBY_PORT" "INSERT INTO t VALUES (1)"
 wait_for_subscriber 30 || fail_setup "row 1"
 run_pg_ctl standby -m fast stop && run_pg_ctl publisher start || fail_setup "start of the former primary"

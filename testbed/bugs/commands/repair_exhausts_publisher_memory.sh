@@ -5,7 +5,7 @@
 # Actual: it takes about 880 MiB (1.5 GiB with ROW_COUNT=300000), and the applier is fenced about 5 times as long.
 # Cause: hashValues and buildValueList in internal/cli/verify/query.go put a whole batch of maxBatchSize into one VALUES list of literals,
 #   which takes over 500 MiB even unconfined. The confinement also parses it twice and stores it as a view.
-. "$(dirname "$0")/../lib/commands.sh"
+. "$(dirname "$0")/../lib.sh"
 MAX_BACKEND_KIB=$((512 * 1024))
 start_servers
 query_both "CREATE ROLE application; CREATE TABLE item (id int PRIMARY KEY, price int, width int, height int, depth int, weight int, stock int, name text)"

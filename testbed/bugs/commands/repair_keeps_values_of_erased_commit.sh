@@ -7,7 +7,7 @@
 # Actual: the row keeps the value of the erased UPDATE permanently. The state is streaming, and wait exits with 0.
 # Cause: internal/cli/verify/repair.go:263 (and :234) writes the publisher's current values, which come from commits beyond the position, but does
 #   not move the position's anchor to the end of that backlog. internal/relay/position.go:52 then finds nothing erased.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, amount int, state text)"
 query_publisher "CREATE PUBLICATION p FOR TABLE t" "INSERT INTO t VALUES (1, 10, 'open'), (2, 20, 'open')"

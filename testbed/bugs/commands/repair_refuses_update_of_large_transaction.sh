@@ -4,7 +4,7 @@
 # Expected: repair exits with 0 and the subscription resumes, as with 0.3.0.
 # Actual: each run exits with 1 and says "run the command again when the applier stops there", where the applier has already stopped.
 # Cause: addTuple in internal/cli/verify/backlog.go keeps no UPDATE beyond maxRetainedValueSize, and repairRows in repair.go now skips such a row.
-. "$(dirname "$0")/../lib/commands.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, price int, name text)"
 set_up_publisher "INSERT INTO item SELECT id, 1, repeat('x', 500) FROM generate_series(1, 100000) id" "CREATE PUBLICATION p FOR TABLE item"
@@ -15,5 +15,5 @@ set_up_publisher "UPDATE item SET price = 2"
 wait_until 40 has_state conflict || fail_setup "no conflict"
 run_command repair s --limit 0 && grep -q " 1 differ" command.out || record_fault "repair did not correct exactly one row"
 wait_for_subscriber 20 || record_fault "the conflict remains after repair: $(print_status)"
-compare_rows "SELECT count(*), md5(string_agg(item::text, '' ORDER BY id)) FROM item"
+expect_equal_rows "SELECT count(*), md5(string_agg(item::text, '' ORDER BY id)) FROM item"
 exit_with_result

@@ -7,7 +7,7 @@
 #   rewinds and applies them again; `wait` exits with 0 with each row twice. With a key, that is a conflict.
 # Cause: internal/cli/verify/position.go:58 (checkSlot) compares only the LSN with the relay's end. It ignores the position's timeline
 #   and anchor, which internal/relay/position.go:108 (checkPosition) examines for the applier.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE ledger (amount int)"
 query_publisher "CREATE TABLE unpublished (id int)" "CREATE PUBLICATION p FOR TABLE ledger"
@@ -30,5 +30,5 @@ run_command verify --timeout 2s; [ $? != 7 ] || record_fault "verify reports a d
 run_command repair s
 start_applier
 run_command wait --timeout 30s || record_fault "the subscription does not continue"
-compare_rows "SELECT amount FROM ledger ORDER BY 1"
+expect_equal_rows "SELECT amount FROM ledger ORDER BY 1"
 exit_with_result

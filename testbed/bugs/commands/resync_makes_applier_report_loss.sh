@@ -5,7 +5,7 @@
 # Expected: the applier copies the slice again.
 # Actual: it first logs the state lost, and advises the resync that has just succeeded.
 # Cause: runSession (apply/session.go) returns the relay's refusal of a state that the command has since deleted.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE parcel (id int PRIMARY KEY)"; query_publisher "INSERT INTO parcel VALUES (1)" "CREATE PUBLICATION p FOR TABLE parcel"
 proxy_port=$((BASE_PORT + 9))

@@ -5,7 +5,7 @@
 # Expected: it names the standby, the subscription continues without that, and a second resync succeeds.
 # Actual: it fails with "context deadline exceeded" but has reset the slot, so the subscription is lost. In the variant it waits silently without end.
 # Cause: a commit takes effect before it waits for the standby.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"
 start_configured_replication

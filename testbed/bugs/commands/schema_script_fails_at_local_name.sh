@@ -7,11 +7,6 @@
 # Cause: cli/schemadiff reads the subscriber's whole catalog in the publisher's encoding.
 . "$(dirname "$0")/../lib.sh"
 export PGCLIENTENCODING=UTF8
-# set_encoding PORT ENCODING
-set_encoding() {
-  "$PG_BIN/psql" -Xq -v ON_ERROR_STOP=1 "$(format_dsn "$1") dbname=template1" -c "DROP DATABASE postgres" \
-    -c "CREATE DATABASE postgres TEMPLATE template0 ENCODING '$2' LOCALE 'C'" || fail_setup "encoding $2"
-}
 start_servers
 set_encoding "$PUBLISHER_PORT" LATIN1
 [ "${VARIANT:-}" != transcoded ] || set_encoding "$SUBSCRIBER_PORT" WIN1251

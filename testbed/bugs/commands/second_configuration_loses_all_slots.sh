@@ -5,7 +5,7 @@
 # Expected: the second relay waits or fails, as it does under another name, and the first subscription continues.
 # Actual: check accepts the file, and its relay at once marks the slot of the running, healthy first deployment lost.
 # Cause: internal/relay/rebuild.go:69 recognizes a running relay only by another name, so :60 replaces its bootstrap.
-. "$(dirname "$0")/../lib/public.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 start_server second "$BUILTIN_PORT"
 query_both "CREATE TABLE shipment (id int PRIMARY KEY)"; query_builtin "CREATE TABLE shipment (id int PRIMARY KEY)"

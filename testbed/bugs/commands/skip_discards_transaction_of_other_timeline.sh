@@ -5,14 +5,14 @@
 # Expected: the new transaction arrives, or the subscription stops.
 # Actual: it is discarded; the state is `streaming`, and `wait` exits with 0.
 # Cause: internal/apply/store/operator.go:55 records only the LSN, and internal/apply/order/sequencer.go:145 compares nothing else.
-. "$(dirname "$0")/../lib/leads.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers autovacuum=off wal_keep_size=256MB
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"
-PUBLISHER_DSN=$(format_two_host_dsn "$PUBLISHER_PORT" "$STANDBY_PORT")
+PUBLISHER_DSN=$(format_hosts_dsn "$PUBLISHER_PORT" "$STANDBY_PORT")
 start_replication
 set_up_publisher "INSERT INTO t VALUES (1)"; wait_for_subscriber 30 || fail_setup "row 1"
-wait_for_replay "$STANDBY_PORT" "$PUBLISHER_PORT"; run_pg_ctl standby stop
+flush_and_wait_for_replay "$STANDBY_PORT" "$PUBLISHER_PORT"; run_pg_ctl standby stop
 # insert_in_new_segment ID gives transactions of equal size the same offset in a WAL segment.
 insert_in_new_segment() { set_up_publisher "BEGIN; INSERT INTO t VALUES ($1); SELECT pg_switch_wal(); COMMIT"; }
 set_up_subscriber "INSERT INTO t VALUES (2)"; insert_in_new_segment 2
@@ -26,6 +26,6 @@ insert_in_new_segment 3; set_up_publisher "INSERT INTO t VALUES (4)"
 has_new_timeline() { [ "$("$PGFANOUT" status --json | jq -r '.relays[0].timeline')" = 2 ]; }
 wait_until 30 has_new_timeline || fail_setup "the relay does not follow timeline 2"
 start_applier
-exit_if_stopped
-compare_results "SELECT id FROM t ORDER BY id"
+exit_if_stop_persists
+expect_equal_rows "SELECT id FROM t ORDER BY id"
 exit_with_result

@@ -6,7 +6,7 @@
 # Actual: the script also needs the unrelated function, and fails at it or cannot create it. verify --schema keeps exiting with 7, and promote refuses.
 # Cause: selectOtherOverloads (internal/cli/schemadiff/namedfunctions.go) adds each overload in the search_path of any role, whatever its number of
 #   arguments. listCallees omits only those with an uncreatable argument type.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, code text)"
 definition="text LANGUAGE sql RETURN (SELECT prefix || \$2 FROM report.prefix WHERE id = \$1)"

@@ -4,7 +4,7 @@
 #   standby is absent during uninstall. CONTROL=1 leaves that privilege with PUBLIC.
 # Effect: uninstall removes the subscriber's schema and the physical slot, and then waits without a timeout or a message.
 # Cause: RequireSynchronousStandby in internal/base/sqlconn/standby.go returns nil on SQLSTATE 42501, and the later commit has no timeout.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE parcel (id int PRIMARY KEY)"
 set_up_publisher "CREATE PUBLICATION p FOR TABLE parcel" "CREATE ROLE pgfanout LOGIN REPLICATION" "CREATE SCHEMA pgfanout AUTHORIZATION pgfanout" \

@@ -5,7 +5,7 @@
 # Effect: the schema pgfanout stays on the subscriber with all its tables and functions, although uninstall lists it and reports its removal.
 # Cause: `drop` keeps the subscription's row in pgfanout.subscriptions, and RemoveSubscription in internal/apply/store/uninstall.go counts that
 #   row as another user of the schema.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE parcel (id int PRIMARY KEY)"
 set_up_publisher "CREATE PUBLICATION p FOR TABLE parcel"

@@ -6,7 +6,7 @@
 #   never gets its verdict. `drop` refuses in the same situation.
 # Cause: planRemovals in internal/cli/uninstall.go examines only the file's subscriptions, and requireOwnRelays accepts any other slot once one
 #   relay's name matches.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE payment (id int PRIMARY KEY)"
 set_up_publisher "CREATE PUBLICATION p FOR TABLE payment"

@@ -5,7 +5,7 @@
 # Expected: verify exits with 7, and the TRUNCATE applies.
 # Actual: verify exits with 0 and calls the row kept; the TRUNCATE blocks the subscription. 0.3.0 does the same.
 # Cause: widenRetention in internal/apply/removal.go replaces the condition by true instead of following the rename.
-. "$(dirname "$0")/../lib/commands.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE TABLE event (day int, id int, PRIMARY KEY (day, id)) PARTITION BY LIST (day)" \
   "CREATE TABLE day_1 PARTITION OF event FOR VALUES IN (1)" "CREATE TABLE day_2 PARTITION OF event FOR VALUES IN (2)" \

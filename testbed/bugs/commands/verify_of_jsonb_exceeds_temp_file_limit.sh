@@ -3,11 +3,6 @@
 # and fails at temp_file_limit. Cause: jsonMembersFormat materializes and sorts the path of every node, even if the value is ASCII.
 . "$(dirname "$0")/../lib.sh"
 export PGCLIENTENCODING=UTF8
-# set_encoding PORT ENCODING
-set_encoding() {
-  "$PG_BIN/psql" -Xq -v ON_ERROR_STOP=1 "$(format_dsn "$1") dbname=template1" -c "DROP DATABASE postgres" \
-    -c "CREATE DATABASE postgres TEMPLATE template0 ENCODING '$2' LOCALE 'C'" || fail_setup "encoding $2"
-}
 start_servers
 is_control || set_encoding "$PUBLISHER_PORT" LATIN1
 query_publisher "CREATE TABLE route (id int PRIMARY KEY, document jsonb)" "CREATE PUBLICATION p FOR TABLE route" \

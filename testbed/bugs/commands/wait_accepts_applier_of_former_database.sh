@@ -10,7 +10,7 @@
 # VARIANT=immediate does not await the exit of the first applier, which learns of the second only at its next request.
 # Two variants hold that race open. In VARIANT=unclaimed, a row lock keeps the second applier from storing its epoch.
 #   In VARIANT=unadmitted, it reaches no relay, and `machine` is not the host name.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE orders"
 start_replication
@@ -37,5 +37,5 @@ esac
 [ -n "${VARIANT:-}" ] || wait_until 30 has_former_applier_exited || record_fault "the first applier is still running"
 
 query_subscriber "INSERT INTO orders VALUES (1)"; query_publisher "INSERT INTO orders VALUES (1)" "INSERT INTO orders VALUES (2)"
-if run_command wait --timeout 25s; then compare_rows "SELECT id FROM orders ORDER BY id"; fi
+if run_command wait --timeout 25s; then expect_equal_rows "SELECT id FROM orders ORDER BY id"; fi
 exit_with_result

@@ -6,7 +6,7 @@
 # Cause: internal/apply/failover.go:142 compares the hosts on a timer, and not in the check that a wait requests.
 # VARIANT=slow_recovery locks the positions on the promoted server for 4 s. The applier had completed the comparison of the hosts
 #   by then, but still reported the position of the former primary.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"
 ports=("$SUBSCRIBER_PORT" $(seq $((BASE_PORT + 11)) $((BASE_PORT + 14)))) names=(subscriber standby{1..4})

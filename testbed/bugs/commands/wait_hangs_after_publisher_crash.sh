@@ -5,7 +5,7 @@
 # Expected: `wait` exits with 0 once the subscriber is current, or fails at once and names the restart.
 # Actual: it waits for an LSN that no longer exists, forever without --timeout, while a second `wait` exits with 0.
 # Cause: the transaction of ReadCurrentLSN (internal/cli/published/published.go:92) writes no WAL before its commit, so PostgreSQL does not flush it.
-. "$(dirname "$0")/../lib/durability.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers fsync=on
 query_both "CREATE TABLE t (id int PRIMARY KEY, value bytea)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 start_replication

@@ -3,7 +3,7 @@
 # Trigger: on the machine of `wait`, the subscription's dsn leads to no server, an unprivileged role, an unrelated database,
 #   or an unused copy of the subscriber, as the local dsn of another machine does. CONTROL=1 keeps the applier's file.
 # Expected: `wait` succeeds. This guards the fix of wait_accepts_applier_of_former_database.sh.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id serial PRIMARY KEY)" "CREATE ROLE visitor LOGIN"; query_publisher "CREATE PUBLICATION p FOR TABLE orders"
 start_replication

@@ -8,7 +8,8 @@
 # Cause: internal/base/sqlconn/primary.go:62 gives the other hosts 1 s once any primary has answered, and internal/cli/wait.go:56
 #   takes the LSN from that connection without its timeline. internal/cli/status/wait.go:77 reads the incarnation on another
 #   connection, so an LSN of timeline 1 is compared with a position of timeline 2.
-. "$(dirname "$0")/../lib/history.sh"
+. "$(dirname "$0")/../lib.sh"
+export PGCONNECT_TIMEOUT=10
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 start_replication_with_standby

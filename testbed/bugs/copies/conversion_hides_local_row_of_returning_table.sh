@@ -27,8 +27,7 @@ fi
 is_control || query_publisher "ALTER TABLE event ALTER amount TYPE bigint"
 query_publisher "ALTER PUBLICATION p ADD TABLE event" || fail_setup "return"
 [ -z "${writer_pid:-}" ] || wait "$writer_pid" || fail_setup "local COMMIT"
-is_settled() { wait_for_subscriber 2 || has_state blocked; }
-wait_until 30 is_settled || fail_setup "neither current nor blocked"
+wait_until 30 has_settled 2 || fail_setup "neither current nor blocked"
 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM $([ "${VARIANT:-}" = concurrent ] && echo event || echo low) WHERE id = 5" 1 ||
   record_fault "the subscriber's own row is deleted: $(print_status)"
 exit_with_result

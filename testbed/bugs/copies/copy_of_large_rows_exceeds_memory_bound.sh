@@ -5,7 +5,7 @@
 # Actual: both exceed their bounds.
 # Cause: internal/relay/stream/rows.go and ranges.go read the rows of all ranges at once, outside the budget for large rows; the applier loads them
 #   likewise.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)" "CREATE SCHEMA documents"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"
 start_replication

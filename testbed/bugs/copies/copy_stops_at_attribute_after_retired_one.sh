@@ -6,7 +6,7 @@
 # Expected: the type gets the attribute, as in the control, or the stop has repair SQL that resumes the subscription.
 # Actual: the copy stays blocked with "would round or truncate", names no attribute and has no repair SQL.
 # Cause: listMissedFields in internal/apply/ddl/types.go requires that the subscriber's fields are a prefix of the publisher's.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 read_repair_sql() { repair_sql=$(get_status_field 'failure.repair_sql // ""'); [ -n "$repair_sql" ]; }
 start_servers
 query_publisher "CREATE TYPE address AS (street text, fax text, city text); CREATE TABLE customer (id int PRIMARY KEY, address address);

@@ -4,7 +4,7 @@
 # Expected: the range is read again, or status fails with a cause.
 # Actual: the state stays copying with a constant row count, status exits with 0, and no log has a warning.
 # Cause: internal/publisher/snapshot.go:196 (CopyRows) has no timeout, and the applier's stall check covers only the subscriber.
-. "$(dirname "$0")/../lib/public.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE region (id int PRIMARY KEY)" "CREATE TABLE shipment (id int PRIMARY KEY, note text)"
 query_publisher "CREATE PUBLICATION p FOR TABLE region" "INSERT INTO shipment SELECT generate_series(1, 100000), repeat('x', 800)"

@@ -7,7 +7,6 @@
 #   and the index compares the arrays of both versions.
 . "$(dirname "$0")/../lib.sh"
 KEY="id, bounds"; is_control && KEY=id
-is_current_or_blocked() { wait_for_subscriber 1 || has_state blocked; }
 start_servers
 query_both "CREATE TABLE item (id int, bounds box[], amount int, PRIMARY KEY ($KEY))"
 query_publisher "INSERT INTO item SELECT generate_series(1, 3), '{(1,1),(0,0)}', 0" "CREATE PUBLICATION p FOR TABLE item"
@@ -15,6 +14,6 @@ start_replication
 stop_applier
 query_publisher "ALTER PUBLICATION p SET TABLE item WHERE (id < 3)" "UPDATE item SET amount = 1" || fail_setup "UPDATE"
 start_applier
-wait_until 30 is_current_or_blocked || fail_setup "the subscription is neither current nor blocked"
+wait_until 30 has_settled || fail_setup "the subscription is neither current nor blocked"
 has_result "$SUBSCRIBER_PORT" "SELECT count(*), sum(amount) FROM item" "2|2" || record_fault "the copy has not committed: $(print_status)"
 exit_with_result

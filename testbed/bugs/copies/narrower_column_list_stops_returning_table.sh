@@ -4,7 +4,7 @@
 # Expected: the copy continues, and the omitted column keeps its values, as under 0.3.0.
 # Actual: blocked until resync --table, for values "in subscriber-only columns" that the publisher has written.
 # Cause: getPairingCheckSQL (internal/apply/copier/install.go) checks every unpublished column of a retired table.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE TABLE item (id int PRIMARY KEY, label text, cost int); CREATE TABLE other (id int)" "INSERT INTO item VALUES (1, 'a', 10)" \
   "CREATE PUBLICATION p FOR TABLE item, other"

@@ -4,7 +4,7 @@
 # Expected: the copy of that table restarts.
 # Actual: until its next attempt, the subscription is blocked with "malformed value of type ...; correct the subscriber's schema".
 # Cause: the publisher sends a value with the present fields of its type, which the snapshot's descriptor lacks.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE TYPE address AS (street text); CREATE TABLE customer (id int PRIMARY KEY, home address); INSERT INTO customer VALUES (1, '(a)')" \
   "CREATE TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 6000)" "CREATE PUBLICATION p FOR TABLE customer, filler"

@@ -5,7 +5,7 @@
 # Expected: an alert fires, because the subscriber's readers get no commit of any table meanwhile.
 # Actual: no alert is even pending, /readyz is 200 and `status` exits with 0, however long the pause is.
 # Cause: deploy/prometheus/alerts.yml:54 restricts PgfanoutSubscriptionLagging to state="streaming", and no rule covers "copying".
-. "$(dirname "$0")/../lib/freight.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int, region int, PRIMARY KEY (id, region))" "CREATE TABLE payments (id int PRIMARY KEY)"
 query_publisher "INSERT INTO orders SELECT id, id % 2 FROM generate_series(1, 200000) id" "CREATE PUBLICATION p FOR TABLE orders WHERE (region IN (0, 1)), payments"

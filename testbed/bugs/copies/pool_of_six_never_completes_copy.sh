@@ -6,7 +6,7 @@
 # Actual: every attempt ends with the failure connection_pool, whose remedy is a pool of 6.
 # Cause: internal/apply/connect.go:42 adapts to an exhausted pool by the number of writers only, so the staging connections
 #   (internal/apply/staging.go:66, :136), each with the spare one of pool.go:67, exhaust the pool again at each attempt.
-. "$(dirname "$0")/../lib/freight.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE docks (id int PRIMARY KEY, reserved_count int)"
 query_publisher "CREATE PUBLICATION p FOR TABLE docks" "INSERT INTO docks SELECT id, 0 FROM generate_series(1, 100) id"

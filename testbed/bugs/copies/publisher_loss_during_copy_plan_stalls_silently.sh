@@ -7,7 +7,6 @@
 # Cause: TakeSnapshot (internal/relay/stream/snapshot.go) limits only exportSnapshot. planTables has no timeout, and ends
 #   neither with the guard nor with a change of the primary. The applier reports no wait for the plan.
 . "$(dirname "$0")/../lib.sh"
-STANDBY_PORT=$((BASE_PORT + 10))
 start_servers
 query_publisher "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id)" "CREATE PUBLICATION p FOR TABLE t WITH (publish_via_partition_root)"
 query_publisher <<<"SELECT format('CREATE TABLE t_%s PARTITION OF t FOR VALUES IN (%1\$s)', i) FROM generate_series(1, 1000) i \\gexec" || fail_setup partitions

@@ -10,11 +10,6 @@
 . "$(dirname "$0")/../lib.sh"
 VARIANT=${VARIANT:-}
 PAYMENT_SQL="UPDATE t SET balance = 0; UPDATE u SET balance = 100"
-run_statements() {
-  for statement in "$@"; do
-    query_publisher "$statement" && { ! is_control || wait_for_subscriber 30; } || fail_setup "$statement"
-  done
-}
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, balance int); CREATE TABLE u (id int PRIMARY KEY, balance int); CREATE TABLE other (id int PRIMARY KEY)"
 query_publisher "INSERT INTO t VALUES (1, 100); INSERT INTO u VALUES (1, 0)" "CREATE PUBLICATION p FOR TABLE t, u, other"

@@ -5,7 +5,7 @@
 # Expected: the subscription stops, and resumes with the same labels after the printed confirmation.
 # Actual: the order is accepted without a record of it.
 # Cause: findReusedLabel (internal/apply/ddl/label.go) took every difference for the subscriber's own.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 is_control && LABELS="'small', 'large'" || LABELS="'large', 'small'"
 set_up_publisher "CREATE TYPE size AS ENUM ('small', 'large')"

@@ -5,7 +5,7 @@
 # Expected: ORDER BY has the publisher's result, or the subscription stops.
 # Actual: the label keeps its former position.
 # Cause: findReusedLabel (internal/apply/ddl/label.go) cannot know that a type of the subscriber's owner had the publisher's order.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 SCHEMA_SQL="CREATE TYPE state AS ENUM ('new', 'done'); CREATE TABLE item (id int PRIMARY KEY, state state)"
 set_up_publisher "$SCHEMA_SQL" "INSERT INTO item VALUES (1, 'done')" "CREATE PUBLICATION p FOR TABLE item"

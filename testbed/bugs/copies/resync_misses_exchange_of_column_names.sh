@@ -6,16 +6,6 @@
 # Cause: reconcileTables (internal/apply/reconcile.go) looks for missed renames only in tables that the copy could not map by name,
 #   and all published names exist after an exchange. A restore also invalidates the rows of pgfanout.replicated_columns.
 . "$(dirname "$0")/../lib.sh"
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
-accept_explicit_stop() {
-  wait_until 25 has_settled || fail_setup "neither current nor blocked"
-  ! has_state blocked || { echo "explicit stop: $(print_status)"; exit_with_result; }
-}
-restore_subscriber() {
-  "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$SUBSCRIBER_PORT")" &&
-    "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
-    query_subscriber <dump.sql >/dev/null || fail_setup "dump and restore"
-}
 start_servers
 query_both "CREATE TABLE location (id int PRIMARY KEY, latitude int, longitude int)" "CREATE VIEW latitudes AS SELECT latitude FROM location"
 query_publisher "INSERT INTO location VALUES (1, 10, 20)" "CREATE PUBLICATION p FOR TABLE location"
@@ -28,7 +18,7 @@ query_publisher "ALTER TABLE location RENAME latitude TO former; ALTER TABLE loc
 [ "${VARIANT:-}" != none ] || echo 'schema_changes = "none"' >>pgfanout.toml
 "$PGFANOUT" resync s || fail_setup resync
 start_applier
-accept_explicit_stop
+exit_if_blocked
 expected=$(query_publisher "TABLE latitudes") actual=$(query_subscriber "TABLE latitudes")
 [ "$actual" = "$expected" ] || record_fault "view latitudes: expected $expected, actual $actual; $(print_status)"
 "$PGFANOUT" verify s >verify.log 2>&1; echo "verify: exit code $?"

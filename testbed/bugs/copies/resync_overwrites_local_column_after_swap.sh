@@ -6,7 +6,7 @@
 # Effect: the copy silently overwrites the subscriber-only values with the publisher's. After a swap, the stream keeps them in the former table.
 # Cause: requireNoOverwrittenColumn in internal/apply/retirement.go returns early if the key is not recorded under the table's present OID, and
 #   saveReusedTables in internal/apply/binding.go saves only tables that were retired before the resync.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 table_sql="CREATE TABLE parcel (id int PRIMARY KEY, weight int)"
 [ "${VARIANT:-}" != leaves ] || table_sql+=" PARTITION BY LIST (id); CREATE TABLE parcel_default PARTITION OF parcel DEFAULT"

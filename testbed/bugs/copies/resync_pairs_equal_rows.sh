@@ -5,7 +5,7 @@
 # Expected: the subscriber-only values follow their rows, or the subscription stops.
 # Actual: each row has the other's value.
 # Cause: GetResyncCheckSQL (internal/apply/target/succession.go) takes equal published values as proof that a row is the same.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE seat (id int PRIMARY KEY)"
 set_up_publisher "INSERT INTO seat VALUES (1), (2)" "CREATE PUBLICATION p FOR TABLE seat"

@@ -8,17 +8,7 @@
 # Cause: retireReplacedTables (internal/apply/binding.go) passes the table to saveRetiredRows, whose ScriptSQL ends with a DELETE that the applier's
 #   own statement lacks, and that fires foreign keys in the operator's session.
 . "$(dirname "$0")/../lib.sh"
-restore_publisher() {
-  kill "$RELAY_PID"; wait "$RELAY_PID"
-  wait_until 20 has_result "$PUBLISHER_PORT" "SELECT count(*) FROM pg_replication_slots WHERE active" 0 &&
-    query_publisher "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots" >/dev/null &&
-    "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$PUBLISHER_PORT")" &&
-    "$PG_BIN/psql" -Xq "$(format_dsn "$PUBLISHER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
-    query_publisher <dump.sql >/dev/null || fail_setup "dump and restore"
-  rm -r relay
-  "$PGFANOUT" relay relay1 >>relay.log 2>&1 & RELAY_PID=$!
-}
-has_settled() { repair_sql=null; wait_for_subscriber 1 || { repair_sql=$(get_status_field failure.repair_sql); [ "$repair_sql" != null ]; }; }
+is_current_or_repairable() { repair_sql=null; wait_for_subscriber 1 || { repair_sql=$(get_status_field failure.repair_sql); [ "$repair_sql" != null ]; }; }
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, name text)" "CREATE TABLE other (id int PRIMARY KEY)"
 query_subscriber "ALTER TABLE item ADD shelf text" "CREATE TABLE inspection (item_id int REFERENCES item ON DELETE CASCADE)"
@@ -43,7 +33,7 @@ else
 fi
 wait_until 20 "$PGFANOUT" resync s || fail_setup "resync"
 start_applier
-wait_until 40 has_settled || fail_setup "neither current nor blocked with repair SQL: $(print_status)"
+wait_until 40 is_current_or_repairable || fail_setup "neither current nor blocked with repair SQL: $(print_status)"
 [ "$repair_sql" = null ] || { echo "repair SQL: $repair_sql"; query_subscriber "$repair_sql" || fail_setup "the repair SQL"; }
 wait_for_subscriber 30 && "$PGFANOUT" verify s || fail_setup "the resync has not ended: $(print_status)"
 actual=$(query_subscriber "SELECT count(shelf) FROM item")

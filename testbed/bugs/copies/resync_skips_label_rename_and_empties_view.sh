@@ -5,11 +5,6 @@
 # Effect: the view silently returns no rows, and `wait` succeeds.
 # Cause: the copy adds the new label beside the former one (internal/apply/ddl/label.go) and gives it to the rows, while the view keeps the former label's OID.
 . "$(dirname "$0")/../lib.sh"
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
-accept_explicit_stop() {
-  wait_until 25 has_settled || fail_setup "neither current nor blocked"
-  ! has_state blocked || { echo "explicit stop: $(print_status)"; exit_with_result; }
-}
 start_servers
 query_both "CREATE TYPE state AS ENUM ('new', 'done'); CREATE TABLE item (id int PRIMARY KEY, state state)" \
   "CREATE VIEW open_items AS SELECT id FROM item WHERE state = 'new'"
@@ -20,7 +15,7 @@ query_publisher "ALTER TYPE state RENAME VALUE 'new' TO 'open'" "INSERT INTO ite
 ! is_control || { wait_for_subscriber 20 || fail_setup "stream of the rename"; stop_applier; }
 "$PGFANOUT" resync s || fail_setup resync
 start_applier
-accept_explicit_stop
+exit_if_blocked
 query="SELECT array_agg(id ORDER BY id) FROM open_items"
 expected=$(query_publisher "$query") actual=$(query_subscriber "$query")
 [ "$actual" = "$expected" ] || record_fault "view open_items: expected [$expected], actual [$actual]; $(print_status)"

@@ -5,7 +5,6 @@
 # Effect: the table is empty from its return until its copy. Without that copy, it silently loses all rows.
 # Cause: claimUnconvertedColumns (internal/apply/missedcolumns.go) records the column as created by the applier, whose conversion empties the table.
 . "$(dirname "$0")/../lib.sh"
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, flag int)" "CREATE TABLE other (id int PRIMARY KEY)"
 query_publisher "INSERT INTO item VALUES (1, 5)" "CREATE PUBLICATION p FOR TABLE item, other" || fail_setup publication

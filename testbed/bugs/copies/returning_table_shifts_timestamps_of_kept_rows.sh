@@ -22,8 +22,7 @@ fi
 query_publisher "ALTER PUBLICATION p DROP TABLE event"
 is_control || query_publisher "ALTER TABLE event ALTER created_at TYPE timestamptz"
 query_publisher "ALTER PUBLICATION p ADD TABLE event" || fail_setup "return"
-is_settled() { wait_for_subscriber 2 || has_state blocked; }
-wait_until 30 is_settled || fail_setup "neither current nor blocked"
+wait_until 30 has_settled 2 || fail_setup "neither current nor blocked"
 has_result "$SUBSCRIBER_PORT" "SELECT created_at = '2020-01-01 12:00' FROM archive" t ||
   record_fault "both rows had 12:00, but the subscriber has $(query_subscriber "SELECT array_agg(event) FROM event"): $(print_status)"
 exit_with_result

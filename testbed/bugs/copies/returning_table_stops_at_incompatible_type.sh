@@ -6,7 +6,7 @@
 # Expected: the copy completes.
 # Actual: the subscription stops at the former type.
 # Cause: only the columns that the applier has created in a leaf are converted without their values (ListConversions in apply/ddl/conversion.go).
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 tree_sql="CREATE TABLE item (id int PRIMARY KEY, flag int) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF item DEFAULT" listed_table=item
 case "${VARIANT:-}" in

@@ -7,11 +7,6 @@
 # Cause: intersectTargets in internal/publication/canceledcopy.go assumes that the subscriber has only the rows of both filters. It
 #   has all rows of the earlier one, so the UPDATE becomes an INSERT beside the old version.
 . "$(dirname "$0")/../lib.sh"
-run_statements() {
-  for statement in "$@"; do
-    query_publisher "$statement" && { ! is_control || wait_for_subscriber 30; } || fail_setup "$statement"
-  done
-}
 IDENTITY_SQL="ADD PRIMARY KEY (region, id)"
 [ "${VARIANT:-}" != keyless ] || IDENTITY_SQL="REPLICA IDENTITY FULL"
 start_servers

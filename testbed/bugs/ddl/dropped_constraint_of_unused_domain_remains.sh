@@ -4,7 +4,7 @@
 # Expected: the row arrives, as it does if the column is added first (the control).
 # Actual: the subscriber keeps the constraint, and the row is a conflict.
 # Cause: internal/apply/ddl/constraint.go:69 follows only the domains of published columns, and a domain that enters the slice is not compared.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE DOMAIN amount AS int CONSTRAINT positive CHECK (VALUE > 0)" "CREATE TABLE t (id int PRIMARY KEY)"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"
 start_replication

@@ -14,8 +14,7 @@ query_publisher "$DEPENDENT_SQL" "INSERT INTO coupons VALUES (1)" "CREATE PUBLIC
 is_control || query_subscriber "$DEPENDENT_SQL" || fail_setup "dependent object"
 SUBSCRIPTION_KEYS='schema_changes = "all"' start_replication
 query_publisher "DROP TABLE coupons CASCADE" "INSERT INTO orders VALUES (1)" || fail_setup "migration"
-is_current_or_blocked() { wait_for_subscriber 2 || has_state blocked; }
-wait_until 40 is_current_or_blocked
+wait_until 40 has_settled 2
 REPAIR_SQL=$(get_status_field 'failure.repair_sql // ""')
 [ -z "$REPAIR_SQL" ] || query_subscriber <<<"$REPAIR_SQL" || record_fault "the repair SQL has failed: $REPAIR_SQL"
 wait_for_subscriber 20 || record_fault "the subscription is not current: $(print_status)"

@@ -5,7 +5,7 @@
 # Actual: blocked with "has rows whose new values are unknown", without repair SQL. No row remains whose value could be unknown.
 # Cause: internal/decode/catalog/rewrite.go:53 (markClassUpdate) starts an empty refill without the rewrittenClasses marker, so
 #   internal/publication/refill.go:57 (awaitRefills) ignores it, and the conversion precedes the removal of the rows.
-. "$(dirname "$0")/../lib/decoder.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE TABLE rates (id int PRIMARY KEY, rate numeric(10,4))" "INSERT INTO rates VALUES (1, 1.2345)" "CREATE PUBLICATION p FOR TABLE rates" || fail_setup "schema"
 start_replication

@@ -5,7 +5,7 @@
 # Expected: the local table keeps its rows, as it does when the applier deletes rows.
 # Actual: the local table's rows are deleted, and are saved nowhere. The message does not mention that table.
 # Cause: the repair SQL of checkKeptRows (internal/apply/keptrows.go) is a DELETE, which fires foreign keys and triggers in the operator's session.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id)" "CREATE TABLE event_old PARTITION OF event FOR VALUES FROM (0) TO (10)" \
   "CREATE TABLE event_new PARTITION OF event FOR VALUES FROM (10) TO (20)"

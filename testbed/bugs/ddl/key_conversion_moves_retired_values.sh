@@ -4,7 +4,7 @@
 # Expected: the retired values follow their rows, as with UPDATE (the control), or the subscription stops.
 # Actual: each row has the other's value.
 # Cause: internal/apply/ddl/refill.go:101 (PlanPairing) requests no confirmation for retired columns.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, state text, note text)"
 set_up_publisher "INSERT INTO t VALUES (1, 'open', 'initially 1'), (2, 'open', 'initially 2')" "CREATE PUBLICATION p FOR TABLE t"

@@ -5,14 +5,6 @@
 # Effect: the subscription stops, and the repair SQL gives all replicated rows the label open_local_N. No copy follows, and `wait` succeeds.
 # Cause: ListOccupiedLabelRenames (internal/apply/ddl/occupiednames.go) takes the renamed label for the subscriber's own.
 . "$(dirname "$0")/../lib.sh"
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
-# apply_repair_sql runs the repair SQL of a stop, and ends the script if the subscription stays stopped.
-apply_repair_sql() {
-  wait_until 25 has_settled || fail_setup "neither current nor blocked"
-  local repair_sql; repair_sql=$(get_status_field failure.repair_sql)
-  [ "$repair_sql" = null ] || { echo "repair SQL: $repair_sql"; query_subscriber "$repair_sql"; }
-  wait_for_subscriber 20 || { echo "explicit stop: $(print_status)"; exit_with_result; }
-}
 start_servers
 query_both "CREATE TYPE state AS ENUM ('new', 'paid')" "CREATE TABLE invoice (id int PRIMARY KEY, state state)" "CREATE VIEW paid AS SELECT id FROM invoice WHERE state = 'paid'"
 query_publisher "INSERT INTO invoice VALUES (1, 'new')" "CREATE PUBLICATION p FOR TABLE invoice"

@@ -5,14 +5,13 @@
 # Actual: the subscription streams, and the view is silently empty.
 # Probable cause: a copy gives the rows the existing label, and the view keeps the OID of the former one.
 . "$(dirname "$0")/../lib.sh"
-is_current_or_blocked() { wait_for_subscriber 1 || has_state blocked; }
 start_servers
 query_both "CREATE TYPE state AS ENUM ('new', 'paid')" "CREATE TABLE invoice (id int PRIMARY KEY, state state)" "CREATE VIEW unpaid AS SELECT id FROM invoice WHERE state = 'new'"
 query_publisher "INSERT INTO invoice VALUES (1, 'new')" "CREATE PUBLICATION p FOR TABLE invoice"
 start_replication
 is_control || query_subscriber "ALTER TYPE state ADD VALUE 'open' BEFORE 'paid'" || fail_setup "ADD VALUE"
 query_publisher "ALTER TYPE state RENAME VALUE 'new' TO 'open'" "INSERT INTO invoice VALUES (2, 'open')" || fail_setup "RENAME VALUE"
-wait_until 30 is_current_or_blocked || fail_setup "the subscription is neither current nor blocked"
+wait_until 30 has_settled || fail_setup "the subscription is neither current nor blocked"
 has_state blocked || has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM unpaid" 2 ||
   record_fault "rows of unpaid: expected 2, actual $(query_subscriber "SELECT count(*) FROM unpaid"): $(print_status)"
 exit_with_result

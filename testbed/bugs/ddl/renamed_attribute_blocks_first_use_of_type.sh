@@ -10,13 +10,12 @@ COLUMN_SQL="ALTER TABLE item ADD value pair DEFAULT '(1,2)'" RENAME_SQL="ALTER T
 if is_control; then STATEMENTS=("$COLUMN_SQL" "$RENAME_SQL x TO z" "$RENAME_SQL y TO x" "$RENAME_SQL z TO y")
 elif [ "${VARIANT:-}" = exchange ]; then STATEMENTS=("$COLUMN_SQL" "$RENAME_SQL x TO z; $RENAME_SQL y TO x; $RENAME_SQL z TO y")
 else STATEMENTS=("$RENAME_SQL x TO z" "$COLUMN_SQL"); fi
-is_current_or_blocked() { wait_for_subscriber 1 || has_state blocked; }
 start_servers
 query_both "CREATE TYPE pair AS (x int, y int)" "CREATE TABLE item (id int PRIMARY KEY)"
 query_publisher "INSERT INTO item VALUES (1)" "CREATE PUBLICATION p FOR TABLE item"
 start_replication
 query_publisher "${STATEMENTS[@]}" "INSERT INTO item VALUES (2)" || fail_setup "${STATEMENTS[*]}"
-wait_until 30 is_current_or_blocked || fail_setup "the subscription is neither current nor blocked"
+wait_until 30 has_settled || fail_setup "the subscription is neither current nor blocked"
 if has_state blocked; then
   repair_sql=$(get_status_field 'failure.repair_sql // ""')
   [ -n "$repair_sql" ] && query_subscriber "$repair_sql" && wait_until 20 wait_for_subscriber 5 || record_fault "no repair SQL resumes the subscription: $(print_status)"

@@ -4,7 +4,7 @@
 # Expected: the row arrives, as without the type change (the control).
 # Actual: the subscriber keeps the old CHECK, and the row is a conflict.
 # Cause: internal/apply/ddl/constraint.go:85 ignores operators when it compares a CHECK across a type change.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, amount int CONSTRAINT valid_amount CHECK (amount > 0))"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"
 start_replication

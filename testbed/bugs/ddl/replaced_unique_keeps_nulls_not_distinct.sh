@@ -5,16 +5,16 @@
 # Expected: the row is applied.
 # Actual: the subscriber keeps NULLS NOT DISTINCT, and the valid row is a duplicate key conflict.
 # Cause: internal/apply/ddl/index.go:54 (findEquivalent) compares only the columns and whether the index is enforced.
-. "$(dirname "$0")/../lib/schema.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE customer (id int PRIMARY KEY, tax_number text, CONSTRAINT one_number UNIQUE NULLS NOT DISTINCT (tax_number))"
-migrate_publisher "INSERT INTO customer VALUES (1, NULL); CREATE PUBLICATION p FOR TABLE customer"
+set_up_publisher "INSERT INTO customer VALUES (1, NULL); CREATE PUBLICATION p FOR TABLE customer"
 start_replication
 if is_control; then
-  migrate_publisher "ALTER TABLE customer DROP CONSTRAINT one_number" "ALTER TABLE customer ADD CONSTRAINT one_number UNIQUE (tax_number)"
+  set_up_publisher "ALTER TABLE customer DROP CONSTRAINT one_number" "ALTER TABLE customer ADD CONSTRAINT one_number UNIQUE (tax_number)"
 else
-  migrate_publisher "ALTER TABLE customer DROP CONSTRAINT one_number, ADD CONSTRAINT one_number UNIQUE (tax_number)"
+  set_up_publisher "ALTER TABLE customer DROP CONSTRAINT one_number, ADD CONSTRAINT one_number UNIQUE (tax_number)"
 fi
-migrate_publisher "INSERT INTO customer VALUES (2, NULL)"
+set_up_publisher "INSERT INTO customer VALUES (2, NULL)"
 require_progress "SELECT id, tax_number FROM customer ORDER BY id"
 exit_with_result

@@ -5,7 +5,7 @@
 # Expected: the subscriber follows.
 # Actual: blocked with "its rows differ from those that have values in subscriber-only columns", although the publisher wrote those values.
 # Cause: not isolated. The rows are saved in a retired table, but the copy's check still finds them in the reused one.
-. "$(dirname "$0")/../lib/schema.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_subscriber "CREATE ROLE portal" "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO portal" || fail_setup "grants"
 query_publisher "CREATE TABLE t (id int PRIMARY KEY)" "CREATE TABLE successor (id int PRIMARY KEY)" "INSERT INTO t VALUES (1)" "INSERT INTO successor VALUES (2)" \

@@ -7,7 +7,7 @@
 # Actual: the table is empty, the subscription is streaming, and wait exits with 0. verify finds the missing rows.
 # Cause: a row of pgfanout.accepted_tables does not name the accepted files, so check_table_files (internal/apply/store/functions/table_files.sql)
 #   accepts those that the table has at the next check.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, amount numeric)"
 set_up_publisher "INSERT INTO item VALUES (1, 1)" "CREATE PUBLICATION p FOR TABLE item"

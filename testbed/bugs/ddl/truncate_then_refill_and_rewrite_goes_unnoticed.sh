@@ -5,7 +5,7 @@
 # Expected: blocked.
 # Actual: streaming, and wait succeeds, with 1 of 1000 rows.
 # Cause: was_truncated (store/functions/table_files.sql) sees only the file of the rewrite, whose row is older than that file.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, amount int)"
 set_up_publisher "INSERT INTO item SELECT generate_series(1, 1000)" "CREATE PUBLICATION p FOR TABLE item"

@@ -4,7 +4,7 @@
 # Expected: the notes follow their rows, as in a logged table (the control), or the subscription stops.
 # Actual: each row has the other's note.
 # Cause: internal/apply/target/succession.go:24 and internal/apply/ddl/refill.go:108 take equal published values as proof that a row is unchanged.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE seats (id int PRIMARY KEY, label text)"
 set_up_subscriber "ALTER TABLE seats ADD note text"

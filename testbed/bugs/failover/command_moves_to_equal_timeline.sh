@@ -5,12 +5,12 @@
 # Expected: the command fails, or reports the default that the applier's host lacks.
 # Actual: it compares the other host, and exits with 0.
 # Cause: PinPrimary (internal/apply/failover.go) restricts the later connections only by their timeline's number.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY DEFAULT 1)"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"
 start_standby first "$STANDBY_PORT" "$SUBSCRIBER_PORT"; promote_standby "$STANDBY_PORT"
 start_standby second "$PROXY_PORT" "$SUBSCRIBER_PORT"; promote_standby "$PROXY_PORT"
-SUBSCRIBER_DSN=$(format_two_host_dsn "$STANDBY_PORT" "$PROXY_PORT"); start_configured_replication
+SUBSCRIBER_DSN=$(format_hosts_dsn "$STANDBY_PORT" "$PROXY_PORT"); start_configured_replication
 run_sql "$STANDBY_PORT" "ALTER TABLE t ALTER id DROP DEFAULT"
 stop_applier
 # The lock delays the command between two connections to the subscriber.

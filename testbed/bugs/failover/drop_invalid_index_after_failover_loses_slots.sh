@@ -6,7 +6,7 @@
 # Actual: all slots are lost, and the reason wrongly blames full_page_writes.
 # Cause: internal/decode/catalog/summary.go:205 does not count a tail as unchanged if the prefix covers it, as in this UPDATE of pg_index that changes
 #   no byte; observe.go:162 then returns ErrMissingTuple.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 start_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"
 set_up_publisher "ALTER SYSTEM SET synchronous_standby_names = 'standby'" "SELECT pg_reload_conf()" >/dev/null
@@ -18,7 +18,7 @@ create_indexes 1 60
 query_publisher "CREATE UNIQUE INDEX CONCURRENTLY invalid_index ON unpublished (id)" 2>/dev/null
 create_indexes 61 120
 set_up_publisher "DROP INDEX filler_59, filler_60, filler_61, filler_62" "SELECT count(*) FROM pg_index" CHECKPOINT >/dev/null
-PUBLISHER_DSN=$(format_two_host_dsn "$PUBLISHER_PORT" "$STANDBY_PORT"); start_configured_replication
+PUBLISHER_DSN=$(format_hosts_dsn "$PUBLISHER_PORT" "$STANDBY_PORT"); start_configured_replication
 set_up_publisher "INSERT INTO t VALUES (1)"; require_subscriber
 checkpointer_pid=$(run_sql "$STANDBY_PORT" "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
 kill -STOP "$checkpointer_pid"

@@ -6,7 +6,7 @@
 # Actual: relay2 follows the abandoned timeline and finds its data unusable. The subscription shows `lost`, and no commit arrives.
 # Cause: FormerPrimaries (internal/relay/datastore/primary.go:35) is local to a relay, and clonePeer (internal/relay/rebuild.go) does not transfer
 #   it, so the higher timeline wins in internal/relay/hosts/watcher.go:91.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers autovacuum=off
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"

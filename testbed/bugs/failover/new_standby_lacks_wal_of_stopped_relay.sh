@@ -4,7 +4,7 @@
 # Expected: the subscription continues.
 # Actual: every slot is explicitly lost.
 # Cause: a base backup has no WAL from before its start, and the relay's last checkpoint precedes that.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 print_config 1 "$PUBLISHER_PORT $STANDBY_PORT" "$SUBSCRIBER_PORT" >pgfanout.toml

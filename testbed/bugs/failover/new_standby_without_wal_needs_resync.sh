@@ -3,7 +3,7 @@
 # Trigger: the only relay is down while a row is committed and a standby is built, which is then promoted. CONTROL=1 keeps the first primary.
 # Expected: the promoted standby lacks the WAL of that commit. So the slot is lost, no later commit is applied, and resync delivers both rows.
 # This is the limit of any fix for new_standby_lacks_wal_of_stopped_relay.sh.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 print_config 1 "$PUBLISHER_PORT $STANDBY_PORT" "$SUBSCRIBER_PORT" >pgfanout.toml

@@ -6,16 +6,15 @@
 #   relay1 on timeline 2 and relay2 on timeline 1. The subscriber gets no commit of the new primary, and applies later ones of the former.
 # Cause: newSubscription and GetHealth (internal/cli/status/merge.go:81, report.go:83) do not compare the timeline of the slot's relay with those
 #   of the others, as hasHistory (applied.go) does for `wait`. The applier does not compare relays while its stream is open.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"
 print_config 2 "$PUBLISHER_PORT $STANDBY_PORT" "$SUBSCRIBER_PORT" >pgfanout.toml
 PEER_PORT=$((BASE_PORT + 21)) PEER_PROXY_PORT=$((BASE_PORT + 14))
 print_config 2 "$PUBLISHER_PORT $PROXY_PORT" "$SUBSCRIBER_PORT" | sed "s/:$PEER_PORT/:$PEER_PROXY_PORT/" >relay2.toml
-start_link() { python3 "$LIBRARY_DIRECTORY/proxy.py" "$1" "$2" proxy_rate 2>>proxy.log & }
-start_link "$PROXY_PORT" "$STANDBY_PORT"; link_pids=$!
-start_link "$PEER_PROXY_PORT" "$PEER_PORT"; is_control || link_pids+=" $!"
+start_proxy "$PROXY_PORT" "$STANDBY_PORT"; link_pids=$!
+start_proxy "$PEER_PROXY_PORT" "$PEER_PORT"; is_control || link_pids+=" $!"
 start_relay relay1; wait_for_relay relay1
 start_relay relay2 -c relay2.toml; wait_for_relay relay2
 start_applier

@@ -8,12 +8,12 @@
 #   former primary, and call the running standby an unreachable primary. The remedy ends that only while the standby is not listed.
 # Cause: with one host in dsn, checkConnection (internal/apply/failover.go:42) sends no PrimaryRequest, so the relays keep host 2 and its timeline.
 #   IsSupersededBy (internal/protocol/primary.go) uses that record again once its address is listed, even if that host answers as a standby.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_standby standby "$SUBSCRIBER_STANDBY_PORT" "$SUBSCRIBER_PORT"
-write_config() { print_config 1 "$PUBLISHER_PORT" "$*" >pgfanout.toml; }
-write_config "$SUBSCRIBER_PORT" "$SUBSCRIBER_STANDBY_PORT"
+write_config_for_hosts() { print_config 1 "$PUBLISHER_PORT" "$*" >pgfanout.toml; }
+write_config_for_hosts "$SUBSCRIBER_PORT" "$SUBSCRIBER_STANDBY_PORT"
 start_relay relay1; start_applier
 wait_for_subscriber 30 || fail_setup "initial copy"
 run_pg_ctl subscriber -m fast stop; promote_standby "$SUBSCRIBER_STANDBY_PORT"
@@ -39,13 +39,13 @@ case ${VARIANT:-} in
   *) run_pg_ctl standby -m immediate stop; run_pg_ctl subscriber start ;;
 esac
 rm -rf standby
-write_config "$SUBSCRIBER_PORT"; start_applier
+write_config_for_hosts "$SUBSCRIBER_PORT"; start_applier
 query_publisher "INSERT INTO t VALUES (2)"
 wait_for_subscriber 30 || fail_setup "stream to the remaining host"
 
 new_port=$SUBSCRIBER_STANDBY_PORT; is_control && new_port=$SECOND_STANDBY_PORT
 create_standby standby "$new_port" "$SUBSCRIBER_PORT"
-stop_applier; write_config "$SUBSCRIBER_PORT" "$new_port"; start_applier
+stop_applier; write_config_for_hosts "$SUBSCRIBER_PORT" "$new_port"; start_applier
 query_publisher "INSERT INTO t VALUES (3)"
 if ! wait_for_subscriber 30; then
   record_fault "the subscriber has $(count_rows "$SUBSCRIBER_PORT") of 3 rows: $(print_status)"

@@ -7,7 +7,7 @@
 # Actual: the slot is lost with "no relay has the change log at restart_lsn ...".
 # Cause: internal/relay/maintenance.go:75 deletes segments for progress that the local copy of the slots stores only up to 2 s later
 #   (internal/relay/slotstore/store.go:242). recoverErasedProgress (slotstore/failover.go:20) needs that copy to raise restart_lsn to the floor.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers autovacuum=off
 query_both "CREATE TABLE t (value text)"
 query_publisher "CREATE TABLE unpublished (value text)" "CREATE PUBLICATION p FOR TABLE t"

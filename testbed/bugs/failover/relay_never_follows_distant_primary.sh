@@ -4,7 +4,7 @@
 # Expected: the stream continues, with more lag. Actual: the relay is `stalled` for good with "context deadline exceeded", and applies nothing.
 # Cause: inspectPrimary (internal/relay/replicate.go:205) gives a new connection and about 25 sequential round trips a fixed inspectionTimeout
 #   of 5 s, and every attempt starts over. TLS and SCRAM add round trips, and so lower the limit.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 # start_delay_proxy LISTEN_PORT TARGET_PORT ROUND_TRIP_MS
 start_delay_proxy() { python3 - "$@" >>proxy.log 2>&1 <<'PYTHON' &
 import asyncio, sys

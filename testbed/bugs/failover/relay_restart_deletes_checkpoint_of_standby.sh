@@ -7,7 +7,7 @@
 # Actual: the relay has deleted the standby's checkpoint and returns to a far older one, whose WAL is removed. Every slot is lost.
 # Cause: the standbys' replay positions are only in memory (internal/relay/hosts/monitor.go:156). After a restart every unreachable host has
 #   position 0, for which selectFallbacks (internal/relay/datastore/fallback.go:29) keeps just the two oldest checkpoints; checkpoint.go:53 deletes the rest.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers autovacuum=off
 query_both "CREATE TABLE t (id int PRIMARY KEY)"
 query_publisher "CREATE TABLE unpublished (value text)" "CREATE PUBLICATION p FOR TABLE t"
@@ -15,10 +15,10 @@ create_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"
 print_config 1 "$PUBLISHER_PORT $STANDBY_PORT $SECOND_STANDBY_PORT" "$SUBSCRIBER_PORT" >pgfanout.toml
 start_relay relay1; start_applier
 wait_for_subscriber 30 || fail_setup "initial copy"
-has_checkpoint() { has_result "$PUBLISHER_PORT" "SELECT '$(get_relay_field relay1 checkpoint_lsn)'::pg_lsn >= '$1'" t; }
+has_checkpoint_at() { has_result "$PUBLISHER_PORT" "SELECT '$(get_relay_field relay1 checkpoint_lsn)'::pg_lsn >= '$1'" t; }
 write_until_checkpoint() {
   insert_random_rows "$PUBLISHER_PORT" unpublished 1
-  wait_until 25 has_checkpoint "$(query_publisher "SELECT pg_current_wal_lsn()")" || fail_setup "checkpoint of relay1"
+  wait_until 25 has_checkpoint_at "$(query_publisher "SELECT pg_current_wal_lsn()")" || fail_setup "checkpoint of relay1"
 }
 for id in 1 2 3; do query_publisher "SELECT pg_switch_wal()" "INSERT INTO t VALUES ($id)" >/dev/null; write_until_checkpoint; done
 wait_for_subscriber 30 || fail_setup "first rows"

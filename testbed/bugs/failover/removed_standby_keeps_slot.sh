@@ -4,7 +4,7 @@
 # Expected: the relay drops its physical slot there, and keeps it in the control and the variant.
 # Actual: the slot stays, and retains WAL up to max_slot_wal_keep_size.
 # Cause: the relay restarts with the new hosts, and never connects to the removed one again.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers "listen_addresses='127.0.0.1,127.0.0.2'"
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"

@@ -7,7 +7,7 @@
 #   is streaming. 0.3.0 has wrong labels without a stop.
 # Cause: internal/apply/store/bindings.go (ReplacePublisher) keeps the recorded OIDs if the system identifier is equal, although a restore or an
 #   asynchronous failover assigns OIDs again.
-. "$(dirname "$0")/../lib/copies.sh"
+. "$(dirname "$0")/../lib.sh"
 create_schema() {
   set_up_publisher "CREATE TYPE $1 AS ENUM ('open'); CREATE TYPE $2 AS ENUM ('open');
     CREATE TABLE orders (id int PRIMARY KEY, status order_status, payment payment_status); INSERT INTO orders VALUES (1, 'open', 'open');
@@ -34,5 +34,5 @@ if ! wait_for_subscriber 8; then
   query_subscriber "$(get_status_field error | sed 's/.*schema: //')"
   wait_for_subscriber 15
 fi
-compare_results "SELECT orders.status, payment, payments.status FROM orders, payments"
+expect_equal_rows "SELECT orders.status, payment, payments.status FROM orders, payments"
 exit_with_result

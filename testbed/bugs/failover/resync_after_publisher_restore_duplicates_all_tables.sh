@@ -6,16 +6,6 @@
 # Cause: the Copy entry has recorded the new OID of the partitioned parent before retireReplacedTables (internal/apply/binding.go),
 #   so hasKeptOID is true, and the publisher does not count as restored.
 . "$(dirname "$0")/../lib.sh"
-restore_publisher() {
-  kill "$RELAY_PID"; wait "$RELAY_PID"
-  wait_until 20 has_result "$PUBLISHER_PORT" "SELECT count(*) FROM pg_replication_slots WHERE active" 0 &&
-    query_publisher "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots" >/dev/null &&
-    "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$PUBLISHER_PORT")" &&
-    "$PG_BIN/psql" -Xq "$(format_dsn "$PUBLISHER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
-    query_publisher <dump.sql >/dev/null || fail_setup "dump and restore"
-  rm -r relay
-  "$PGFANOUT" relay relay1 >>relay.log 2>&1 & RELAY_PID=$!
-}
 start_servers
 partitioning_sql="PARTITION BY LIST (id); CREATE TABLE event_1 PARTITION OF event DEFAULT"; ! is_control || partitioning_sql=
 query_both "CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE customer (id int PRIMARY KEY); CREATE TABLE event (id int PRIMARY KEY) $partitioning_sql"

@@ -7,7 +7,7 @@
 #   an unrelated table changes its value, and `wait` exits with 0. ADD VALUE causes a false conflict instead.
 # Cause: internal/apply/maintenance.go:122 (ClearState) keeps the former publisher's OIDs in pgfanout.owned_objects, and
 #   internal/apply/ddl/binding.go:79 prefers a recorded OID to the name.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 type_names="payment_status order_status"; is_control && type_names="order_status payment_status"
 for type_name in $type_names; do query_publisher "CREATE TYPE $type_name AS ENUM ('open', 'closed')"; done
@@ -25,7 +25,7 @@ start_applier; wait_for_subscriber 30 || fail_setup "second copy"
 
 query_publisher "ALTER TYPE order_status RENAME VALUE 'closed' TO 'shipped'"
 if run_command wait --timeout 30s; then
-  compare_rows "SELECT id, status, payment FROM orders"; compare_rows "SELECT id, status FROM payments"
+  expect_equal_rows "SELECT id, status, payment FROM orders"; expect_equal_rows "SELECT id, status FROM payments"
 else
   has_state blocked || record_fault "neither applied nor stopped: $(print_status)"
 fi

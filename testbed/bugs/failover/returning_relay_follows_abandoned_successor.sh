@@ -5,7 +5,7 @@
 # Expected: relay1 follows the chosen primary, as relay2 does although it also reaches the abandoned successor. Actual: relay1 streams from that
 #   successor, and refuses the applier, which exits with code 3. A second `resync` then copies the abandoned successor's rows.
 # Cause: pollPeers (internal/relay/relay.go:237) takes over a peer's AcceptedIncarnation only if FindFormerPrimary has a result.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (value text)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"

@@ -6,7 +6,7 @@
 #   `resync` accepts host 1 and exits with 0, but the applier still refuses it, and `status` says that the applier has not reported.
 # Cause: checkConnection (internal/apply/failover.go:51) neither asks the relays nor calls isStandbyOf if subscriberTimeline.latest supersedes the
 #   host. getSlotStatus (internal/relay/status.go) ignores the applier's reports, which still have the generation from before the `resync`.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_standby standby "$SUBSCRIBER_STANDBY_PORT" "$SUBSCRIBER_PORT"

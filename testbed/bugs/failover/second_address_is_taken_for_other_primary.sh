@@ -5,7 +5,7 @@
 # Expected: streaming through the second address, as with 0.3.0.
 # Actual: the applier stops with "hosts ... were both promoted to timeline 2", although only one server exists.
 # Cause: SubscriberPrimary.Supersedes (internal/protocol/primary.go) tells servers apart by DatabaseID, which contains the start time.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 create_standby promoted "$SUBSCRIBER_STANDBY_PORT" "$SUBSCRIBER_PORT"
 run_pg_ctl subscriber stop; promote_standby "$SUBSCRIBER_STANDBY_PORT"

@@ -7,7 +7,7 @@
 #   and recommends resync, which deletes the first one's position.
 # Cause: internal/apply/recovery.go:67 claims the epoch by name alone. Neither pgfanout.subscriptions nor the position identifies the
 #   publisher's database.
-. "$(dirname "$0")/../lib/tools.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE DATABASE billing"
 query_billing() { "$PG_BIN/psql" -X -qAt "$(format_dsn "$PUBLISHER_PORT") dbname=billing" -c "$1"; }

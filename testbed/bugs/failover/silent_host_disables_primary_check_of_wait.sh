@@ -6,7 +6,7 @@
 # Actual: wait reads its LSN from the new primary, compares it with a position of the erased history, and exits with 0 without the row.
 # Cause: refreshIncarnation (internal/cli/status/wait.go:75) has a timeout of 1 s, but ConnectPrimary (internal/base/sqlconn/primary.go:62) waits
 #   1 s for a silent host after it has found the primary. While any listed host is silent the check always times out, and the error is ignored.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers autovacuum=off
 query_both "CREATE TABLE t (id int PRIMARY KEY)"
 query_publisher "CREATE TABLE unpublished (value text)" "CREATE PUBLICATION p FOR TABLE t"

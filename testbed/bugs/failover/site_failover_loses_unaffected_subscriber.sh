@@ -7,7 +7,7 @@
 # Actual: the slot is lost with "the subscriber applied LSN ..., but a failover or a restore of the publisher erased it", and needs a full copy.
 # Cause: checkStoppedSubscribers (internal/relay/position.go:89) durably marks the slot lost from the anchor that the subscriber's former primary
 #   confirmed (slotstore/failover.go:31), without the subscriber's present position.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers autovacuum=off
 query_both "CREATE TABLE t (id int PRIMARY KEY)"
 query_publisher "CREATE TABLE unpublished (id int)" "CREATE PUBLICATION p FOR TABLE t"

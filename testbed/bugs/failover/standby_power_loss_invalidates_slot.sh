@@ -7,8 +7,7 @@
 # Actual: the checkpoint after the promotion invalidates the relay's physical slot and removes its WAL. Every subscription is lost.
 # Cause: that of relay/publisher_crash_invalidates_slots_of_current_relays.sh, whose notes have this lead. The advance of
 #   internal/relay/hosts/watcher.go:133 is durable on a standby only at a restartpoint, so a fix must cover the standbys' settings too.
-. "$(dirname "$0")/../lib/durability.sh"
-STANDBY_PORT=$((BASE_PORT + 10))
+. "$(dirname "$0")/../lib.sh"
 start_server publisher "$PUBLISHER_PORT" max_slot_wal_keep_size=96MB; start_server subscriber "$SUBSCRIBER_PORT"
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_volume standby 600M; chmod 700 standby

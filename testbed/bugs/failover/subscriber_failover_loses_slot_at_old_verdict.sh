@@ -6,7 +6,7 @@
 # Actual: the applier rolls the intact transaction back although the publisher has committed it, and the slot is lost.
 # Cause: replaceUnproven in internal/apply/order/recovery.go rolls back before it knows that a relay can send the PREPARE again, and the slot
 #   gives up a PREPARE that no recorded checkpoint has proven yet.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE padding (data text)"; query_publisher "CREATE PUBLICATION p FOR TABLE t, padding"
 create_standby subscriber_standby "$SUBSCRIBER_STANDBY_PORT" "$SUBSCRIBER_PORT"

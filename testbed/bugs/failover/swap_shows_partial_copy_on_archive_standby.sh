@@ -16,19 +16,19 @@ printf '%s\n' "port=$STANDBY_PORT" wal_retrieve_retry_interval=100ms "restore_co
 ! is_control || echo "primary_conninfo='$(format_dsn "$SUBSCRIBER_PORT")'" >>standby/postgresql.conf
 install -o postgres /dev/null standby/standby.signal
 DATA_DIRECTORIES+=(standby); run_pg_ctl standby start || fail_setup "start the standby"
-wait_for_replay() {
+wait_for_archive_replay() {
   local lsn; lsn=$(query_subscriber "SELECT pg_logical_emit_message(true, 'test', '')"); query_subscriber "SELECT pg_switch_wal()" >/dev/null
   wait_until 25 has_result "$STANDBY_PORT" "SELECT pg_last_wal_replay_lsn() >= '$lsn'" t || fail_setup "replay of LSN $lsn"
 }
 # A transaction in doubt prevents pruning, so the reader has no recovery conflict.
 query_publisher BEGIN "INSERT INTO other VALUES (1)" "PREPARE TRANSACTION 'payment'" "ALTER PUBLICATION p ADD TABLE t"
 wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT sum(row_count) > 0 FROM pgfanout.copy_ranges" t || fail_setup "no range is staged"
-kill -STOP "$APPLIER_PID"; wait_for_replay
+kill -STOP "$APPLIER_PID"; wait_for_archive_replay
 coproc READER { run_sql "$STANDBY_PORT"; }
 echo "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM other;" >&"${READER[1]}"; read -r -t 20 -u "${READER[0]}" _ || fail_setup "first query"
 kill -CONT "$APPLIER_PID"
 wait_for_subscriber 40 || fail_setup "copy of table t"
-wait_for_replay
+wait_for_archive_replay
 echo "SELECT count(*) FROM t;" >&"${READER[1]}"; read -r -t 20 -u "${READER[0]}" row_count || fail_setup "second query"
 echo '\q' >&"${READER[1]}"
 [ "$row_count" = 0 ] || [ "$row_count" = "$ROW_COUNT" ] || record_fault "the standby's reader sees $row_count rows, expected 0 or $ROW_COUNT"

@@ -4,15 +4,15 @@
 # Expected: within 10 s `status` fails and names the cause.
 # Actual: the relay has seen the later timeline, but goes on delivering the former primary's commits, and `status` exits with 0. `wait` fails.
 # Cause: internal/relay/hosts/watcher.go:67 discards the observation, including its timeline, if the history cannot be read.
-. "$(dirname "$0")/../lib/leads.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"
 is_control || { sed -i '/^host *replication/d' standby/pg_hba.conf; run_pg_ctl standby reload; }
-PUBLISHER_DSN=$(format_two_host_dsn "$PUBLISHER_PORT" "$STANDBY_PORT")
+PUBLISHER_DSN=$(format_hosts_dsn "$PUBLISHER_PORT" "$STANDBY_PORT")
 start_replication
 set_up_publisher "INSERT INTO t VALUES (1)"; wait_for_subscriber 30 || fail_setup "row 1"
-wait_for_replay "$STANDBY_PORT" "$PUBLISHER_PORT"; promote_standby "$STANDBY_PORT"
+flush_and_wait_for_replay "$STANDBY_PORT" "$PUBLISHER_PORT"; promote_standby "$STANDBY_PORT"
 run_sql "$STANDBY_PORT" "INSERT INTO t VALUES (2)"
 has_failing_status() { ! "$PGFANOUT" status >/dev/null 2>&1; }
 has_row_or_failing_status() { has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM t WHERE id = 2" 1 || has_failing_status; }

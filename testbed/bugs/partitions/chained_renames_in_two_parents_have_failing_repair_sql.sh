@@ -5,7 +5,7 @@
 # Expected: the subscriber follows. Actual: it is blocked with SQLSTATE 42P16, and its repair SQL fails in the same way.
 # Cause: RenameColumns (internal/apply/ddl/column.go) uses the temporary name pgfanout_renamed_N for a column whose new name is in use.
 #   IsMadeBy does not find such a rename in the publisher's changes, so adaptRename (internal/apply/inheritedcolumns.go) does not repeat it.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 export PGOPTIONS="-c client_min_messages=warning"
 start_servers
 query_both "CREATE TABLE parcel (id int PRIMARY KEY, amount int, amount_new int)" "CREATE TABLE priced (LIKE parcel INCLUDING ALL)" \

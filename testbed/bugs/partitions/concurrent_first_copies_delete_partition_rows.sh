@@ -5,7 +5,7 @@
 # Expected: one subscription stops with shared_table, as in the control, or both tables have their rows.
 # Actual: the later installation deletes all rows of the other subscription. Both are `streaming`; `wait`, `status` and `check` exit with 0.
 # Cause: internal/apply/store/tablehistory.go:55 serializes claims by the table's own OID, so neither copy sees the other's uncommitted claim.
-. "$(dirname "$0")/../lib/leads.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE TABLE orders (year int, id int, PRIMARY KEY (year, id))" "CREATE TABLE orders_archive (LIKE orders INCLUDING ALL)" "CREATE TABLE items (id int PRIMARY KEY)" \
   "INSERT INTO orders SELECT 2026, generate_series(1, 100)" "INSERT INTO orders_archive SELECT 2025, generate_series(1, 100)" "INSERT INTO items SELECT generate_series(1, 5000)" \
@@ -25,5 +25,5 @@ are_both_current_or_stopped() { wait_for_subscriber 2 || is_either_stopped; }
 wait_until 60 are_both_current_or_stopped || fail_setup "the subscriptions are neither current nor stopped"
 run_command wait --timeout 20s || exit_with_result
 sleep 3; run_command status; run_command check | head -n 1
-compare_results "SELECT count(*) FROM orders_archive"
+expect_equal_rows "SELECT count(*) FROM orders_archive"
 exit_with_result

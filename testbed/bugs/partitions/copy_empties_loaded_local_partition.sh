@@ -6,7 +6,7 @@
 # Actual: the copy deletes all rows of the archive. The state is streaming. 0.3.0 does so too.
 # Cause: internal/apply/copier/localpartitions.go (listLocalPartitions) protects only the rows that are older than the attachment, or outside all
 #   ranges of the publisher. A default partition covers all ranges, and a plain table has none.
-. "$(dirname "$0")/../lib/copies.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 SCHEMA_SQL="CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE event_1 PARTITION OF event FOR VALUES FROM (100) TO (200);
   CREATE TABLE event_default PARTITION OF event DEFAULT"

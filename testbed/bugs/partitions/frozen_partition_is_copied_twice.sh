@@ -5,7 +5,7 @@
 # Expected: each row arrives once. Actual: the partition's 100 rows arrive twice; the state is `streaming`, and `wait` exits with 0.
 # Cause: the scan through the root (internal/relay/stream/table.go:41) has the sources at the log's end, and frozen rows are visible to the
 #   earlier snapshot. internal/relay/stream/comparison.go:123 ignores PartitionsAdded, so the log's inserts are applied too.
-. "$(dirname "$0")/../lib/leads.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE TABLE t (id int PRIMARY KEY)" "CREATE TABLE events (day int, id int) PARTITION BY LIST (day)" \
   "CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1)" "INSERT INTO events SELECT 1, generate_series(1, 1000)" \
@@ -26,6 +26,6 @@ is_control && freeze=false || freeze=true
 seq 100 | sed 's/^/2\t/' | query_publisher "BEGIN" "CREATE TABLE events_2 (LIKE events)" "COPY events_2 FROM STDIN (FREEZE $freeze)" "ALTER TABLE events ATTACH PARTITION events_2 FOR VALUES IN (2)" "COMMIT"
 kill -CONT $walsender_pid
 [ "$has_snapshot" = 0 ] || fail_setup "the copy has no snapshot"
-exit_if_stopped
-compare_results "SELECT day, count(*) FROM events GROUP BY day ORDER BY day"
+exit_if_stop_persists
+expect_equal_rows "SELECT day, count(*) FROM events GROUP BY day ORDER BY day"
 exit_with_result

@@ -7,11 +7,6 @@
 # Cause: WAL has that UPDATE as a DELETE and an INSERT. intersectTargets in internal/publication/canceledcopy.go rejects the DELETE,
 #   although the subscriber has the row, and only appendEnteringRow calls mayStoreRejectedRow.
 . "$(dirname "$0")/../lib.sh"
-run_statements() {
-  for statement in "$@"; do
-    query_publisher "$statement" && { ! is_control || wait_for_subscriber 30; } || fail_setup "$statement"
-  done
-}
 start_servers
 query_both "CREATE TABLE item (id int, region int, PRIMARY KEY (region, id)) PARTITION BY LIST (region)" "CREATE TABLE other (id int PRIMARY KEY)" \
   "CREATE TABLE item_1 PARTITION OF item FOR VALUES IN (1)" "CREATE TABLE item_2 PARTITION OF item FOR VALUES IN (2)"

@@ -4,7 +4,7 @@
 # Expected: the subscriber's parent lacks the partition's rows, as the publisher's does.
 # Actual: it has them until FINALIZE.
 # Cause: publication.ViewState follows the second transaction, so that the partition receives the commits for which that waits.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id)" "CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1)" \
   "INSERT INTO event VALUES (1)" "CREATE PUBLICATION p FOR TABLE event"

@@ -8,13 +8,6 @@
 # lists it in FormerPartitions. A subscriber that has not applied that transaction is never told.
 . "$(dirname "$0")/../lib.sh"
 VARIANT=${VARIANT:-}
-start_detach() {
-  query_publisher BEGIN "LOCK ONLY event IN ACCESS SHARE MODE" "SELECT pg_sleep(60)" >/dev/null 2>&1 &
-  wait_until 10 has_result "$PUBLISHER_PORT" "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'" 1 || fail_setup "reader"
-  query_publisher "SET lock_timeout = 200" "ALTER TABLE event DETACH PARTITION day_1 CONCURRENTLY" 2>/dev/null
-  query_publisher "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'" >/dev/null
-  has_result "$PUBLISHER_PORT" "SELECT count(*) FROM pg_inherits WHERE inhdetachpending" 1 || fail_setup "pending detach"
-}
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE day_1 PARTITION OF event FOR VALUES FROM (10) TO (20);
   CREATE TABLE day_2 PARTITION OF event FOR VALUES FROM (20) TO (30); CREATE TABLE other (id int PRIMARY KEY)"

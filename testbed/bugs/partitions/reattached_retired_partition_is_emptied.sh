@@ -22,7 +22,6 @@ case ${VARIANT:-} in
   copy) query_publisher "CREATE TABLE events_2025 (LIKE events); INSERT INTO events_2025 VALUES (2025, 3)" "ALTER TABLE events ATTACH PARTITION events_2025 FOR VALUES IN (2025)" ;;
   *) query_publisher "ALTER TABLE events ALTER amount TYPE bigint" ;;
 esac || fail_setup "migration"
-is_current_or_blocked() { wait_for_subscriber 2 || has_state blocked; }
-wait_until 40 is_current_or_blocked || record_fault "neither current nor blocked: $(print_status)"
+wait_until 40 has_settled 2 || record_fault "neither current nor blocked: $(print_status)"
 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM events_2023" 100 || record_fault "the subscriber's 100 rows were deleted: $(print_status)"
 exit_with_result

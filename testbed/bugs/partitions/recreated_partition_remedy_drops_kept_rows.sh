@@ -13,8 +13,7 @@ query_publisher "INSERT INTO events SELECT 1, generate_series(1, 100)" "CREATE P
 SUBSCRIPTION_KEYS=$'schema_changes = "all"\nremoved_partitions = "keep"' start_replication
 COMMIT_SQL=""; is_control && COMMIT_SQL="COMMIT; BEGIN;"
 query_publisher "BEGIN; DROP TABLE events_monday; $COMMIT_SQL CREATE TABLE events_monday PARTITION OF events FOR VALUES IN (1); COMMIT" || fail_setup "replacement"
-is_current_or_blocked() { wait_for_subscriber 2 || has_state blocked; }
-wait_until 40 is_current_or_blocked
+wait_until 40 has_settled 2
 get_status_field 'failure.repair_sql // ""' | query_subscriber
 wait_for_subscriber 30 || record_fault "the subscription is not current: $(print_status)"
 COUNT_SQL=$(query_subscriber "SELECT 'SELECT ' || string_agg(format('(SELECT count(*) FROM ONLY %I)', tablename), ' + ') FROM pg_tables WHERE schemaname = 'public'")

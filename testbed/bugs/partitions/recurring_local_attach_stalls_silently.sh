@@ -5,7 +5,7 @@
 # Actual: it restarts for as long as the DDL recurs, and the state stays streaming without a cause.
 # Cause: internal/apply/target/guard.go aborts the transaction at each changed definition; the retry takes no stronger lock and is not counted as a
 #   recurring error.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id)" "CREATE TABLE t_0 PARTITION OF t FOR VALUES FROM (0) TO (1000)"
 # The trigger makes the transaction take 5 s to apply.

@@ -18,7 +18,6 @@ if is_control; then :
 elif [ "${VARIANT:-}" = reuse ]; then query_publisher "ALTER TABLE event RENAME note TO remark" "ALTER TABLE event RENAME id TO note"
 else query_publisher "ALTER TABLE event RENAME id TO number"; fi || fail_setup rename
 start_applier
-has_settled() { wait_for_subscriber 1 || has_state blocked || has_state conflict; }
-wait_until 30 has_settled && query_publisher "INSERT INTO high VALUES (12, 'a')" && wait_until 30 has_settled || fail_setup "neither current nor stopped"
+wait_until 30 is_current_or_stopped 1 && query_publisher "INSERT INTO high VALUES (12, 'a')" && wait_until 30 is_current_or_stopped 1 || fail_setup "neither current nor stopped"
 if ! wait_for_subscriber 5; then record_fault "the subscription stops: $(print_status)"; else "$PGFANOUT" verify s || record_fault "the rows differ"; fi
 exit_with_result

@@ -22,8 +22,7 @@ elif ! { is_control || query_publisher "$attach_sql"; }; then fail_setup attachm
 elif [ "${VARIANT:-}" = swap ]; then query_publisher "ALTER TABLE event RENAME note TO remark" "ALTER TABLE event RENAME id TO note" "ALTER TABLE event RENAME remark TO id"
 else query_publisher "ALTER TABLE event RENAME id TO number"; fi || fail_setup rename
 start_applier
-has_settled() { wait_for_subscriber 1 || has_state blocked || has_state conflict; }
-wait_until 30 has_settled && query_publisher "INSERT INTO high VALUES (12, 'a')" && wait_until 30 has_settled || fail_setup "neither current nor stopped"
+wait_until 30 is_current_or_stopped 1 && query_publisher "INSERT INTO high VALUES (12, 'a')" && wait_until 30 is_current_or_stopped 1 || fail_setup "neither current nor stopped"
 if ! wait_for_subscriber 5; then record_fault "the subscription stops: $(print_status)"; else "$PGFANOUT" verify s || record_fault "the rows differ"; fi
 key_sql="SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'high'::regclass AND contype IN ('p', 'u')"
 has_result "$SUBSCRIBER_PORT" "$key_sql" "$(query_publisher "$key_sql")" || record_fault "keys of the partition: actual '$(query_subscriber "$key_sql")'"

@@ -4,7 +4,7 @@
 # Expected: the subscriber's partition gets the new name, and the subscription continues.
 # Actual: the subscription is blocked, because the range of the new name overlaps that of the former. The repair SQL resumes it.
 # Cause: the leaf enters the slice under its new name, and the subscriber's partition is not renamed; runAttachment (internal/apply/attach.go) then finds the overlap.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE former PARTITION OF event FOR VALUES IN (1)"
 set_up_publisher "INSERT INTO event VALUES (1)" "CREATE PUBLICATION p FOR ALL TABLES WITH (publish_via_partition_root)"

@@ -6,7 +6,7 @@
 # Effect: the kept rows, which exist nowhere else, are deleted without a stop or a warning. `wait` and `verify` exit with 0.
 # Cause: Policy.selectGuard in internal/apply/copier/policy.go returns no guard for a requested copy before it examines HasRetainedRows,
 #   and a resync requests every table.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id)" "CREATE TABLE event_old PARTITION OF event FOR VALUES FROM (0) TO (10)" \
   "CREATE TABLE event_new PARTITION OF event FOR VALUES FROM (10) TO (20)"

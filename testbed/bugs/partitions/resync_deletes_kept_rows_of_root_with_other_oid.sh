@@ -7,7 +7,7 @@
 # Expected: the resync stops with `retained_rows`, as it does in the control and after a restore in another cluster.
 # Actual: it deletes the kept rows, which exist nowhere else. `wait` and `verify` exit with 0.
 # Cause: requireNoKeptRows (internal/apply/keptrows.go) skips a table that is still bound to the former OID, and returns at once unless the key is "keep".
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id)" "CREATE TABLE event_old PARTITION OF event FOR VALUES FROM (0) TO (10)" \
   "CREATE TABLE event_new PARTITION OF event FOR VALUES FROM (10) TO (20)"

@@ -8,7 +8,7 @@
 #   In VARIANT=added it fails, because it names a column that the subscriber lacks.
 # Cause: FormatOutsideCondition (internal/apply/copier/localpartitions.go) takes a definition that omits its partitions for a root without any.
 #   checkKeptRows (internal/apply/keptrows.go) evaluates the bounds on rows that still have the former label, or NULL in a column that the copy adds.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TYPE region AS ENUM ('north', 'south')"
 column_list="(id, amount)" region_column=""; [ "${VARIANT:-}" != label ] || column_list="" region_column=", region region"

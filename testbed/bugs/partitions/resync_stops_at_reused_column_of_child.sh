@@ -5,7 +5,6 @@
 # Effect: the resync is blocked with SQLSTATE 42701, and its repair SQL fails in the same way.
 # Cause: listRetiredColumnReceivers (internal/apply/inheritedcolumns.go) lets the child keep the name, and the child's change then adds that name.
 . "$(dirname "$0")/../lib.sh"
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, note text)" "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (item)"
 query_publisher "INSERT INTO item VALUES (1, 'a')" "INSERT INTO child VALUES (2, 'b')" "CREATE PUBLICATION p FOR ALL TABLES" || fail_setup publication

@@ -4,7 +4,7 @@
 # Expected: the copy completes.
 # Actual: it needs resync --table, because the values under the former name count as unpublished ones.
 # Cause: the records of the root have its column numbers, which need not be those of the leaf, so the applier adds the new name as a new column.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY, note text) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF event DEFAULT; CREATE TABLE other (id int)"
 set_up_publisher "INSERT INTO event VALUES (1, 'a')" "CREATE PUBLICATION p FOR TABLE event WITH (publish_via_partition_root)"

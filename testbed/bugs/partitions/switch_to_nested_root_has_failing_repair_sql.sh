@@ -7,7 +7,6 @@
 # Cause: the Copy entry creates the root as an ordinary table, although its last change in that entry describes a parent.
 . "$(dirname "$0")/../lib.sh"
 set_root_option() { query_publisher "ALTER PUBLICATION p SET (publish_via_partition_root = $1)" || fail_setup "publish_via_partition_root = $1"; }
-is_current_or_blocked() { wait_for_subscriber 1 || has_state blocked; }
 start_servers
 query_publisher "CREATE TABLE item (id int, region int, PRIMARY KEY (id, region)) PARTITION BY LIST (region)" "CREATE TABLE item_0 PARTITION OF item FOR VALUES IN (0)" \
   "CREATE TABLE item_1 PARTITION OF item FOR VALUES IN (1) PARTITION BY RANGE (id)" "CREATE TABLE item_1a PARTITION OF item_1 FOR VALUES FROM (0) TO (100)" \
@@ -18,7 +17,7 @@ stop_applier
 set_root_option false
 is_control || { set_root_option true; set_root_option false; }
 start_applier
-wait_until 30 is_current_or_blocked || fail_setup "the subscription is neither current nor blocked"
+wait_until 30 has_settled || fail_setup "the subscription is neither current nor blocked"
 if has_state blocked; then
   query_subscriber "$(get_status_field failure.repair_sql)" && wait_until 20 wait_for_subscriber 5 || record_fault "the repair SQL does not resume the subscription: $(print_status)"
 fi

@@ -17,8 +17,7 @@ query_publisher "$(format_creation_sql event int)" "INSERT INTO event VALUES (1,
 start_replication
 [ "$variant" = root ] || query_subscriber "CREATE ROLE reader" "GRANT SELECT $([ "$variant" = table ] || echo "(id)") ON event TO reader" || fail_setup grant
 query_publisher "DROP TABLE event; $(format_creation_sql event $key_type)" "INSERT INTO event VALUES (2, 2)" || fail_setup migration
-has_settled() { wait_for_subscriber 1 || has_state blocked || has_state conflict; }
-wait_until 30 has_settled || fail_setup "neither current nor stopped"
+wait_until 30 is_current_or_stopped 1 || fail_setup "neither current nor stopped"
 if ! wait_for_subscriber 5; then record_fault "the subscription stops: $(print_status)"; else "$PGFANOUT" verify s || record_fault "the rows differ"; fi
 ! is_control || [ "$variant" = root ] || has_result "$SUBSCRIBER_PORT" "SELECT has_column_privilege('reader', 'event', 'id', 'SELECT')" t || record_fault "the grant is lost"
 exit_with_result

@@ -5,7 +5,7 @@
 # Expected: the former table is retired, and the new one receives the rows.
 # Actual: the subscription is blocked with `cannot alter column "id" because it is part of the partition key`, and has no repair SQL.
 # Cause: NeedsKeyConversion (internal/apply/ddl/conversion.go) examines only the plain key columns of the root.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 key_type=bigint
 ! is_control || key_type=int

@@ -8,7 +8,7 @@
 #   again, and the slot is lost.
 # Cause: order.Recover rolls back for MayHaveRestoredPrepares before it knows that it can prepare again. ReadCrashState in
 #   internal/apply/store/durable.go also sets that after a promotion, which empties unlogged tables but keeps the statistics.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE padding (data text)"; query_publisher "CREATE PUBLICATION p FOR TABLE t, padding"
 ports=$SUBSCRIBER_PORT

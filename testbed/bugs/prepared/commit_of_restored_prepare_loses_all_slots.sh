@@ -6,11 +6,11 @@
 # Actual: every subscription is lost. The manual does not list this cause.
 # Cause: rollBackLostPrepare in internal/decode/lostprepare.go marks the transaction as incomplete, and resolvePreparedTransaction then writes
 #   a Gap entry, although it knows the transaction's tables.
-. "$(dirname "$0")/../lib/histories.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers wal_keep_size=256MB
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t" "CREATE TABLE unpublished (id int)"
-create_standby "$PUBLISHER_PORT"
-start_processes "$(format_hosts_dsn "$PUBLISHER_PORT")" "$(format_dsn "$SUBSCRIBER_PORT")"
+create_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"
+PUBLISHER_DSN=$(format_hosts_dsn "$PUBLISHER_PORT" "$STANDBY_PORT") SUBSCRIBER_DSN=$(format_dsn "$SUBSCRIBER_PORT") start_configured_replication 30
 query_publisher "BEGIN; INSERT INTO unpublished VALUES (1); PREPARE TRANSACTION 'payment'"
 crash_in_checkpoint publisher "$PUBLISHER_PORT"
 query_publisher "INSERT INTO t VALUES (1)" CHECKPOINT # the background writer also logs the running transactions, every 15 s
@@ -18,7 +18,7 @@ wait_for_subscriber 30 || fail_setup "row 1"
 if [ "${VARIANT:-}" = restart ]; then
   run_pg_ctl publisher -m fast restart || fail_setup "restart of the publisher"
 else
-  promote_standby publisher "$PUBLISHER_PORT"; PUBLISHER_PORT=$STANDBY_PORT
+  switch_to_standby publisher "$PUBLISHER_PORT"; PUBLISHER_PORT=$STANDBY_PORT
 fi
 query_publisher "COMMIT PREPARED 'payment'" "INSERT INTO t VALUES (2)" || fail_setup "COMMIT PREPARED"
 wait_for_subscriber 30 || record_fault "wait failed: $(print_status)"

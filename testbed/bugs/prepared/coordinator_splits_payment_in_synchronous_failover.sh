@@ -7,7 +7,7 @@
 # Actual: the coordinator rolls them back on the new primary as orphans; the ledger has committed them. It exits with 0.
 # Cause: testbed/coordinator/participant.go:122 takes SQLSTATE 42704 for an acknowledgment. The first COMMIT PREPARED timed out
 #   in the wait for the standby and is committed only locally; payment.go:107 then forgets the commit.
-. "$(dirname "$0")/../lib/freight.sh"
+. "$(dirname "$0")/../lib.sh"
 start_payment_servers
 socat "TCP-LISTEN:$PROXY_PORT,bind=127.0.0.1,reuseaddr" "TCP:127.0.0.1:$PUBLISHER_PORT" & LINK_PID=$!
 runuser -u postgres -- "$PG_BIN/pg_basebackup" -D standby -h 127.0.0.1 -p "$PUBLISHER_PORT" -c fast -N || fail_setup "pg_basebackup"

@@ -6,9 +6,8 @@
 # Expected: the transaction stays prepared until its verdict, and a copy delivers its outcome. If the table is gone, the slot may be explicitly lost.
 # Actual: the slot is lost when the applier starts.
 # Cause: Sequencer.Start rolls back each unproven transaction, and findReleasedPrepare accepts no copy in place of its PREPARE.
-. "$(dirname "$0")/../lib/resend.sh"
+. "$(dirname "$0")/../lib.sh"
 VARIANT=${VARIANT:-}
-has_floor_above() { has_result "$PUBLISHER_PORT" "SELECT '$(get_relay_field relay1 floor_lsn)' > '$1'::pg_lsn" t; }
 is_current_or_lost() { has_state lost || wait_for_subscriber 1; }
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE padding (data text)"

@@ -7,7 +7,7 @@
 #   COMMIT PREPARED. Payments are committed on one database only, and both processes exit with 0.
 # Cause: testbed/coordinator/coordinator.go:122 locks only the local directory; recovery.go:56 treats every other run of the same
 #   log ID as ended; participant.go:122 accepts SQLSTATE 42704 even at the first attempt of a commit.
-. "$(dirname "$0")/../lib/freight.sh"
+. "$(dirname "$0")/../lib.sh"
 start_payment_servers
 run_recovery first || fail_setup "create the decision log"
 cp -a first second

@@ -6,7 +6,7 @@
 # Expected: the original transaction commits. For VARIANT=released, a copy may deliver its row instead.
 # Actual: it is rolled back and prepared again before its commit. drop refuses it, and the slot that has given it up is lost.
 # Cause: only the WAL shows whether the former primary had lost the transaction in a crash; see hasNoIntermediateStart in internal/apply/store/crashwal.go.
-. "$(dirname "$0")/../lib/resend.sh"
+. "$(dirname "$0")/../lib.sh"
 VARIANT=${VARIANT:-}
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE padding (data text)"; query_publisher "CREATE PUBLICATION p FOR TABLE t, padding"

@@ -7,7 +7,7 @@
 # Actual: the transaction commits without it, and wait exits with 0.
 # Cause: pg_stat_progress_basebackup does not show such a backup, so RecordCheckpoint in internal/apply/store/crash.go records a checkpoint
 #   that is later than the one from which the backup recovers.
-. "$(dirname "$0")/../lib/resend.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers wal_keep_size=128MB
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 print_config 1 "$PUBLISHER_PORT" "$SUBSCRIBER_PORT" >pgfanout.toml

@@ -5,7 +5,7 @@
 # Expected: an alert fires, because that transaction retains the slot's log until the slot is lost (docs/scale.md).
 # Actual: pgfanout_slot_oldest_prepared_age_seconds is 0, and no alert is pending.
 # Cause: internal/relay/metrics.go:81 takes the age only from the applier's report; the relay exports no age of its own PREPAREs.
-. "$(dirname "$0")/../lib/freight.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE payments (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE payments"
 RELAY_KEYS="metrics_address = \"$RELAY_METRICS\"" SUBSCRIPTION_KEYS="metrics_address = \"$APPLIER_METRICS\""

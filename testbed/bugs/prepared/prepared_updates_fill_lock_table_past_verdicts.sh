@@ -6,7 +6,7 @@
 #   memory".
 # Cause: each UPDATE locks all partitions (internal/apply/target/partition.go), and the applier does not roll back resolved transactions to release
 #   those locks.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers max_prepared_transactions=320
 set_up_publisher "CREATE TABLE t (id int PRIMARY KEY, tenant int, amount int)" "INSERT INTO t SELECT i, i, 0 FROM generate_series(1, 300) i" "CREATE PUBLICATION p FOR TABLE t"
 set_up_subscriber "CREATE TABLE t (id int, tenant int, amount int) PARTITION BY HASH (tenant)" "CREATE INDEX ON t (id)"

@@ -5,16 +5,16 @@
 # Expected: the retired table has the prepared row and a later one, or the subscription stops.
 # Actual: it has neither, although the other half of the transaction is visible. The state is streaming, and wait exits with 0. 0.3.0 lost the slot explicitly.
 # Cause: processChangedTables in internal/publication/missingrows.go excludes the table until its copy, and nothing fails if an excluded table leaves the slice first.
-. "$(dirname "$0")/../lib/slices.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 limit_change_log
 set_up_publisher "CREATE TABLE payment (id int PRIMARY KEY)" "CREATE TABLE ledger (id int PRIMARY KEY)" "CREATE PUBLICATION p FOR TABLE payment, ledger, filler"
-SUBSCRIPTION_KEYS='two_phase = false' start_processes; require_subscriber
+SUBSCRIPTION_KEYS='two_phase = false' start_processes; require_subscriber 30
 set_up_publisher "BEGIN; INSERT INTO payment VALUES (1); INSERT INTO ledger VALUES (1); PREPARE TRANSACTION 'payment'"
 is_control || exceed_change_log
 stop_applier
 set_up_publisher "COMMIT PREPARED 'payment'" "INSERT INTO ledger VALUES (2)" "DROP TABLE ledger"
 start_applier
 exit_if_stopped 30
-check_subscriber_rows "SELECT (SELECT count(*) FROM payment), (SELECT count(*) FROM ledger)" "1|2"
+expect_subscriber_rows "SELECT (SELECT count(*) FROM payment), (SELECT count(*) FROM ledger)" "1|2"
 exit_with_result

@@ -6,7 +6,7 @@
 # Actual: it has only its INSERT, and wait exits with 0.
 # Cause: newDeliveredStateReader in internal/relay/stream/resend.go uses the publications at the last copy of any table, although that copy
 #   has neither read this table nor prepared the transaction again.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY)"
 query_publisher "INSERT INTO t VALUES (1)" "CREATE PUBLICATION p FOR TABLE t WITH (publish = 'insert, update, delete')"

@@ -6,7 +6,7 @@
 # Expected: the transaction commits the changes with which it was first prepared.
 # Actual: it silently deletes the subscriber's archived row. In the variant it lacks its DELETE, and stops with a false duplicate key.
 # Cause: newDeliveredStateReader in internal/relay/stream/resend.go uses the publications at the last copy of any table.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 set_actions() { query_publisher "ALTER PUBLICATION p SET (publish = '$1')" && wait_for_subscriber 20 || fail_setup "publish = $1"; }
 first_actions=insert later_actions='insert, delete' new_id=2 expected_values='{old,new}'
 [ "${VARIANT:-}" != conflict ] || first_actions='insert, delete' later_actions=insert new_id=1 expected_values='{new}'

@@ -9,11 +9,6 @@
 #   entry therefore has the rows of a filter that no copy has delivered.
 . "$(dirname "$0")/../lib.sh"
 PREPARE_SQL="BEGIN; UPDATE item SET amount = 1; INSERT INTO other VALUES (1); PREPARE TRANSACTION 'payment'"
-run_statements() {
-  for statement in "$@"; do
-    query_publisher "$statement" && { ! is_control || wait_for_subscriber 30; } || fail_setup "$statement"
-  done
-}
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, amount int); CREATE TABLE other (id int PRIMARY KEY)"
 query_publisher "INSERT INTO item VALUES (1, 0), (2, 0)" "CREATE PUBLICATION p FOR TABLE item WHERE (id = 1), other"

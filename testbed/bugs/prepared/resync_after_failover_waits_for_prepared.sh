@@ -6,7 +6,7 @@
 # Actual: every copy waits for the verdict, "because the relay does not retain the log since its start", although no segment was deleted.
 # Cause: FollowPrimary (internal/relay/datastore/timeline.go:58, 90) discards the only oldest active LSN instead of returning to an earlier one, and
 #   internal/relay/copy.go:22 treats the unknown value as below the floor.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"

@@ -7,7 +7,7 @@
 #   permanent conflict, "committed or rolled back manually".
 # Cause: that of subscriber_crash_in_checkpoint_loses_prepared.sh (internal/apply/order/record.go:78). pg_rewind copies a state file whose XID is
 #   above that of the checkpoint at which recovery starts, and PostgreSQL 17.10 and 18.6 then ignore the PREPARE record.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers wal_log_hints=on wal_keep_size=256MB
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_standby subscriber_standby "$SUBSCRIBER_STANDBY_PORT" "$SUBSCRIBER_PORT"

@@ -6,7 +6,7 @@
 # Actual: the slot of the current subscriber moves back to the skipped PREPARE and is lost.
 # Cause: GetRequest (internal/apply/order/recovery.go) lists a skipped PREPARE in AwaitedLSNs, for which resumeSlot
 #   (internal/relay/subscription.go) lowers restart_lsn. State.GetRestartLSN omits it, and it is never sent again.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 TOP_KEYS='max_slot_lag = "128MiB"' print_config 1 "$PUBLISHER_PORT" "$SUBSCRIBER_PORT" >pgfanout.toml

@@ -7,7 +7,7 @@
 # Actual: the transaction commits without it, and wait exits with 0.
 # Cause: the recovery from the backup loses the transaction, and the next start restores it from its state file. crashedXIDsSQL in
 #   internal/apply/store/crash.go takes the checkpoint of the former primary as a proof that this server has never lost it.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 # A backup sends tablespaces first, so this one delays pg_twophase.

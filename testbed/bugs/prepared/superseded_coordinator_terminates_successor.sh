@@ -6,7 +6,7 @@
 # Actual: the first never exits, and terminates every publisher backend of its successors about once a second.
 # Cause: testbed/coordinator/recovery.go retries publisher.terminateOtherRuns until no other run has a backend, and does not
 #   check the fence meanwhile.
-. "$(dirname "$0")/../lib/freight.sh"
+. "$(dirname "$0")/../lib.sh"
 start_payment_servers
 FLAGS=(--rate 200 --verdict-delay 5ms)
 start_coordinator first "${FLAGS[@]}"

@@ -5,11 +5,11 @@
 # Expected: the slot of the current subscriber survives, and the table is copied at the latest after the verdict.
 # Actual: the copy is blocked, restart_lsn stays at its start, and the slot is lost.
 # Cause: internal/relay/copy.go:23 needs the log from the oldest open transaction of any table, and the waiting copy retains the log.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id serial PRIMARY KEY, note text)" "CREATE TABLE added (id int PRIMARY KEY)"
 set_up_publisher "CREATE TABLE unpublished (id int)" "CREATE PUBLICATION p FOR TABLE t" "INSERT INTO added VALUES (1)"
-GLOBAL_KEYS='max_log_size = "12MiB"' RELAY_KEYS='segment_size = "1MiB"'; start_configured_replication
+TOP_KEYS='max_log_size = "12MiB"' RELAY_KEYS='segment_size = "1MiB"'; start_configured_replication
 # Each step adds about 1.2 MiB to the change log, and the subscriber confirms it before the next.
 write_rows() {
   for step in $(seq 13); do

@@ -7,7 +7,7 @@
 #   With ltree the copy is blocked with "operator does not exist".
 # Cause: the copy runs the result of pg_get_indexdef with search_path = pg_catalog, pg_temp (sqlconn/settings.go). That text cannot
 #   qualify the operator of IS DISTINCT FROM, NULLIF or CASE.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 is_control && OPERATOR="<>" || OPERATOR="IS DISTINCT FROM"
 DEFINITION_SQL="SELECT pg_get_indexdef('open_shipment'::regclass)"

@@ -5,7 +5,7 @@
 #   VARIANT=nested adds the types for which the copy's query has expressions.
 # Effect: the copy is `blocked` with "permission denied for type"; `check` and `status` advise only grants that the role already has.
 # Cause: the confined read of an ordinary owner's table needs USAGE on its types, which a plain SELECT does not.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE ROLE pgfanout LOGIN REPLICATION" "CREATE SCHEMA pgfanout AUTHORIZATION pgfanout" "GRANT pg_read_all_data TO pgfanout" \
   "CREATE ROLE pgfanout_confined ROLE pgfanout" "CREATE ROLE application" "CREATE TYPE color AS ENUM ('red')" \
@@ -20,7 +20,6 @@ if [ "${VARIANT:-}" = nested ]; then
 fi
 PUBLISHER_DSN="$(format_dsn "$PUBLISHER_PORT") user=pgfanout" start_replication
 query_publisher "ALTER PUBLICATION p ADD TABLE t"
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
 wait_until 30 has_settled || fail_setup "neither copied nor blocked"
 if [ "${VARIANT:-}" = code ] && ! is_control; then
   find_grant() { grant_sql=$({ "$PGFANOUT" verify s 2>&1 || true; } | grep -o "GRANT USAGE ON TYPE .* TO pgfanout"); }
@@ -28,5 +27,5 @@ if [ "${VARIANT:-}" = code ] && ! is_control; then
   find_grant && query_publisher "$grant_sql" && "$PGFANOUT" verify s || record_fault "verify prints no sufficient grant"
 fi
 wait_for_subscriber 40 || record_fault "$(print_status)"
-compare_rows "SELECT t FROM t ORDER BY id"
+expect_equal_rows "SELECT t FROM t ORDER BY id"
 exit_with_result

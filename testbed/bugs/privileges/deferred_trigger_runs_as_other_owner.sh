@@ -6,7 +6,7 @@
 # Actual: it runs as bob, with whom alice shares no privilege.
 # Cause: internal/apply/target/confinement.go:145 fires the remaining events in the executor of the last owner.
 PG_BIN=${POSTGRES_ROOT:?}/17/bin
-. "$(dirname "$0")/../lib/guards.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE SCHEMA alice" "CREATE SCHEMA bob" "CREATE TABLE alice.t (id int PRIMARY KEY)" "CREATE TABLE bob.t (id int PRIMARY KEY)" "CREATE PUBLICATION p FOR ALL TABLES"
 create_role "$SUBSCRIBER_PORT" alice; create_role "$SUBSCRIBER_PORT" bob

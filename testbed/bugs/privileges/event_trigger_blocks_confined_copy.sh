@@ -6,7 +6,7 @@
 # Actual: blocked with "permission denied for table ddl_log". An event trigger that restricts DDL has the same effect.
 # Cause: Confinement.createFunction (internal/publisher/confinement.go) runs DDL for every range, also if the table has no code of its
 #   owner, and suppresses event triggers only if the role may set session_replication_role on the publisher.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE ROLE app; CREATE ROLE pgfanout LOGIN REPLICATION IN ROLE app, pg_read_all_data; GRANT CREATE ON DATABASE postgres TO pgfanout" \
   "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t OWNER TO app; CREATE PUBLICATION p FOR TABLE t" || fail_setup "create table t"

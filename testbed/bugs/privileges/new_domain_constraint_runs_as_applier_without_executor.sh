@@ -5,7 +5,7 @@
 # Expected: the function runs as the owner, or the subscription stops.
 # Actual: until the next catalog check it runs as the applier's role, a superuser in the README's setup.
 # Cause: such a table has no executor, and ALTER DOMAIN takes no lock that a write holds.
-. "$(dirname "$0")/../lib/guards.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE SCHEMA app" "CREATE TABLE app.t (id serial PRIMARY KEY, amount int)" "CREATE PUBLICATION p FOR TABLE app.t"
 create_role "$SUBSCRIBER_PORT" app

@@ -7,7 +7,7 @@
 # Expected: the function does not run as the relay's role. In the control, that role is a member of pgfanout_confined, as in the present manual.
 # Actual: it runs as the relay's role.
 # Cause: internal/publisher/confinement.go cannot confine the query, and looks for such functions before the server plans it.
-. "$(dirname "$0")/../lib/guards.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 create_role "$PUBLISHER_PORT" app
 set_up_publisher "CREATE ROLE pgfanout LOGIN REPLICATION IN ROLE pg_read_all_data" "GRANT CREATE ON DATABASE postgres TO pgfanout" "GRANT pg_read_all_stats TO app" \

@@ -4,7 +4,7 @@
 # Expected: the trigger runs as the owner.
 # Actual: it runs once as the applier's role, a superuser in the README's setup.
 # Cause: the guard (internal/apply/target/guard.go) precedes the lock on the partition, which the server takes when it routes the row.
-. "$(dirname "$0")/../lib/guards.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE SCHEMA app" "CREATE TABLE app.t (id int PRIMARY KEY)" "CREATE PUBLICATION p FOR TABLE app.t"
 create_role "$SUBSCRIBER_PORT" app

@@ -4,7 +4,7 @@
 # Expected: the copy completes, as with 0.3.0.
 # Actual: blocked with "permission denied for schema app". The remedy, grants to the relay's role, cannot help a superuser.
 # Cause: ChooseConfinement (internal/publisher/confinement.go) plans the query as pg_checkpoint, which cannot parse the function's body.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher <<'SQL' || fail_setup "create table app.t"
 CREATE ROLE app; CREATE ROLE maintenance IN ROLE app; CREATE SCHEMA app AUTHORIZATION app; SET ROLE app;

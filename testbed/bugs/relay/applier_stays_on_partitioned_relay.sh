@@ -5,7 +5,7 @@
 # Expected: the applier continues on relay1. Actual: it stays on relay2 for as long as the partition lasts, and receives no later commit.
 # Cause: checkPreferredRelay (internal/relay/streams.go:151-153) compares the peer's floor with restart_lsn from the relay's own copy of the slots,
 #   which is outdated while it cannot reach the publisher, instead of with the position of the stream.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (value text)" "CREATE TABLE u (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t, u"
 is_control || RELAY_KEYS='segment_size = "1MiB"'

@@ -5,16 +5,15 @@
 # Expected: the applier continues on relay1. Actual: it stays on the stalled relay2, also after a restart, until relay1 marks its slot as lost.
 # Cause: only the stalled relay can end the stream, and checkPreferredRelay (internal/relay/streams.go:163) needs a peer's status for that.
 #   The applier compares relays only if its stream is silent (internal/apply/session.go:140), but the relay still sends keepalives.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (value text)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 TOP_KEYS='max_slot_lag = "64MiB"'
 print_config 2 "$PUBLISHER_PORT" "$SUBSCRIBER_PORT" >pgfanout.toml
 PEER_PORT=$((BASE_PORT + 21)) PEER_PROXY_PORT=$((BASE_PORT + 14))
 print_config 2 "$PROXY_PORT" "$SUBSCRIBER_PORT" | sed "s/:$PEER_PORT/:$PEER_PROXY_PORT/" >relay2.toml
-start_link() { python3 "$LIBRARY_DIRECTORY/proxy.py" "$1" "$2" proxy_rate 2>>proxy.log & }
-start_link "$PROXY_PORT" "$PUBLISHER_PORT"; link_pids=$!
-start_link "$PEER_PROXY_PORT" "$PEER_PORT"; is_control || link_pids+=" $!"
+start_proxy "$PROXY_PORT" "$PUBLISHER_PORT"; link_pids=$!
+start_proxy "$PEER_PROXY_PORT" "$PEER_PORT"; is_control || link_pids+=" $!"
 start_relay relay1; wait_for_relay relay1
 start_relay relay2 -c relay2.toml; wait_for_relay relay2
 start_applier

@@ -5,7 +5,7 @@
 # Expected: the relay deletes the damaged segment, as 0.3.0 does, and the empty relay refills.
 # Actual: each refill fails until the log reaches half of max_log_size or max_slot_lag, while the damaged relay shows streaming without an error.
 # Cause: canRepairLog in internal/relay/rebuild.go keeps a damaged log whole until a peer can replace it, even if no slot needs the damaged part.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (data text)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 ports=$PUBLISHER_PORT

@@ -6,7 +6,7 @@
 # Actual: the confirmed row file stays, the second load fills the volume, and the relay is stalled permanently, also after a restart.
 # Cause: internal/changelog/writer.go:75 starts a segment only when the next entry is written, and retention.go:36 never deletes the last segment
 #   or its row files. The next entry is the one that needs their space.
-. "$(dirname "$0")/../lib/durability.sh"
+. "$(dirname "$0")/../lib.sh"
 create_volume relay1 212M
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, value bytea)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"

@@ -4,7 +4,7 @@
 # Expected: relay2 refills, because no slot needs that block.
 # Actual: every transfer fails until the segment is complete and deleted. relay1 shows `streaming`, and does not repair or remove the block.
 # Cause: internal/relay/transfer/handler.go:46 only logs the CorruptionError, and repairLog (internal/relay/rebuild.go:207) cannot remove a last segment.
-. "$(dirname "$0")/../lib/durability.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 print_config 2 >pgfanout.toml

@@ -4,7 +4,7 @@
 # Expected: relay1 refills when relay2 is back, and then serves the backlog alone.
 # Actual: relay1 deletes the damaged segment and all intact ones before it, shows `streaming`, and never refills. The backlog has one copy.
 # Cause: repairLog (internal/relay/rebuild.go:191, 207) clears the corruption and deletes the log if no peer is streaming at that moment.
-. "$(dirname "$0")/../lib/durability.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, value bytea)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 RELAY_KEYS='segment_size = "4MiB"' print_config 2 >pgfanout.toml

@@ -5,7 +5,7 @@
 # Expected: only "other" is lost.
 # Actual: the relay deletes all segments up to the file's, although they are intact and s retains them. s is lost too.
 # Cause: repairLog (internal/relay/rebuild.go:207) calls DeleteBefore without regard to the slots.
-. "$(dirname "$0")/../lib/durability.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)" "CREATE TABLE bulk (id int PRIMARY KEY, value bytea)"
 query_publisher "CREATE PUBLICATION p FOR TABLE t" "CREATE PUBLICATION bulk FOR TABLE bulk"

@@ -4,7 +4,7 @@
 # Expected: the value arrives unchanged, since the change log is intact, or the subscription stops.
 # Actual: the subscriber commits a different value, and `wait` exits with 0.
 # Cause: internal/protocol/spool.go:39 sends the file as it reads it. Unlike segments, row files and spill files, frames have no checksum.
-. "$(dirname "$0")/../lib/durability.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, value bytea)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 start_replication

@@ -6,7 +6,7 @@
 # Actual: it records the entry as durable and releases its WAL. The row file has zeros in place of rows, and the slot is lost.
 # Cause: the checkpoint's fsync (internal/decode/directory.go:165) consumes the error. Store.Close then calls Log.Close (internal/changelog/log.go:135),
 #   whose Sync opens the same inode through its hard link (rowfiles.go:117). That second fsync succeeds without writing.
-. "$(dirname "$0")/../lib/durability.sh"
+. "$(dirname "$0")/../lib.sh"
 mkdir storage && mount -t tmpfs -o size=410m none storage || fail_setup "mount tmpfs"
 ln -s storage/relay1.img relay1.img; mkdir relay1; VOLUMES+=(relay1 storage)
 # The journal and all metadata are in the first 12 MiB, which are allocated.

@@ -5,7 +5,7 @@
 # Actual: the subscription is `blocked` with "EOF; read the logs of the relay". The relay shows `streaming`, and its log does not have the error.
 # Cause: FinishSpooling (internal/protocol/spool.go:42) closes the connection before the error frame, and the resulting ErrClientDisconnected
 #   (sender.go:56) replaces the cause, so that internal/relay/streams.go:90 logs it only at the debug level.
-. "$(dirname "$0")/../lib/durability.sh"
+. "$(dirname "$0")/../lib.sh"
 create_volume relay1 300M
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, value text)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"

@@ -6,7 +6,6 @@
 # Actual: it stays stalled with a full volume until it is restarted.
 # Cause: retention deletes only synced segments, and the failed log cannot sync. reopenStore in internal/relay/replicate.go would discard
 #   the unsynced ones, but first waits for minAvailableSpace, which those segments occupy.
-if [ -z "${IN_MOUNT_NAMESPACE:-}" ]; then IN_MOUNT_NAMESPACE=1 exec unshare --mount bash "$0" "$@"; fi
 . "$(dirname "$0")/../lib.sh"
 VOLUME_SIZE=16m; ! is_control || VOLUME_SIZE=128m
 mkdir relay && mount -t tmpfs -o "size=$VOLUME_SIZE,mode=700" tmpfs relay || fail_setup "mount the relay's volume"

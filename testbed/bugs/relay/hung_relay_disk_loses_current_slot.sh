@@ -5,7 +5,7 @@
 # Expected: the subscription continues on either relay. Actual: the subscriber stays current, but the other relay marks its slot lost.
 # Cause: the relay keeps serving from memory, so it never falls behind its peer. Its slot writes stop, because the control connection is held
 #   during file writes (internal/relay/maintenance.go:91, internal/relay/slotstore/store.go:246), and nothing sends the appliers away for that.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 truncate -s 200M volume.img && mkfs.ext4 -q volume.img && mkdir relay2 && mount -o loop volume.img relay2 || fail_setup "mount a loop device"
 trap 'fsfreeze --unfreeze "$WORK_DIRECTORY/relay2" 2>/dev/null; umount --lazy "$WORK_DIRECTORY/relay2"; remove_resources' EXIT
 start_servers

@@ -4,7 +4,7 @@
 # Expected: the row arrives, or status reports a problem. Actual: nothing arrives, relay and subscription are streaming, and status exits with 0.
 # Cause: the relay's state changes only when ingestion returns an error or the quorum gate waits (internal/relay/replicate.go:255-265).
 #   internal/relay/status.go:24 does not compare the progress of the log with the publisher's position.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 truncate -s 200M volume.img && mkfs.ext4 -q volume.img && mkdir relay1 && mount -o loop volume.img relay1 || fail_setup "mount a loop device"
 trap 'fsfreeze --unfreeze "$WORK_DIRECTORY/relay1" 2>/dev/null; umount --lazy "$WORK_DIRECTORY/relay1"; remove_resources' EXIT
 start_servers

@@ -6,9 +6,6 @@
 # Actual: the lagging relay marks the slot as lost.
 # Cause: ListCopyablePrepares takes a verdict that is missing from the local log as a transaction in doubt.
 . "$(dirname "$0")/../lib.sh"
-has_floor_above() { has_result "$PUBLISHER_PORT" "SELECT '$("$PGFANOUT" status --json | jq -r '.relays[0].floor_lsn')' > '$1'::pg_lsn" t; }
-insert_padding() { query_publisher "INSERT INTO padding SELECT (SELECT string_agg(md5(random()::text || i || j), '') FROM generate_series(1, 32) j) FROM generate_series(1, $1) i"; }
-is_current_or_in_state() { local state; for state in "$@"; do has_state "$state" && return; done; wait_for_subscriber 1; }
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE padding (data text)"
 query_publisher "CREATE PUBLICATION p FOR TABLE t, padding" "INSERT INTO t VALUES (0)"

@@ -6,7 +6,7 @@
 # Actual: lag_seconds and pgfanout_apply_last_entry_age_seconds keep returning to about 0, and no alert fires.
 # Cause: internal/relay/ingest/ingest.go:186 (writeHeartbeat) stamps a heartbeat with time.Now() also while the relay decodes old WAL,
 #   and internal/apply/order/record.go:125 takes that as the applied time. No rule examines the relay's lag.
-. "$(dirname "$0")/../lib/freight.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id serial PRIMARY KEY, created_at timestamptz DEFAULT clock_timestamp())"
 query_publisher "CREATE PUBLICATION p FOR TABLE orders" "CREATE TABLE report (line text)"

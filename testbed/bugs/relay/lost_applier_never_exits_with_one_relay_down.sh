@@ -4,7 +4,7 @@
 # Expected: exit code 3 after about 3 s. Actual: the applier retries indefinitely, and logs an error for each attempt.
 # Cause: internal/apply/apply.go:131-132 resets the loss timer at every error other than a loss. Each refusal switches the relay
 #   (internal/apply/session.go:58), so "lost" and "connection refused" alternate and the timer never reaches lostTimeout.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (value text)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 TOP_KEYS='max_slot_lag = "16MiB"' print_config 2 "$PUBLISHER_PORT" "$SUBSCRIBER_PORT" >pgfanout.toml

@@ -5,7 +5,7 @@
 # Expected: the applier exits with 3. Actual: it applies the backlog that relay2 has, and then stays on that relay without an error.
 # Cause: checkSlot (internal/relay/slots.go:26) trusts the local copy of the slots, and peers exchange no slots (internal/relay/peers/peers.go:146).
 #   checkPreferredRelay (internal/relay/streams.go:153) keeps the applier, because relay1 has deleted the log.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (value text)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 TOP_KEYS='max_slot_lag = "16MiB"' RELAY_KEYS='segment_size = "1MiB"'

@@ -6,7 +6,7 @@
 # Actual: the slot of the new subscriber, which is current, is durably marked lost, and it needs a full copy again.
 # Cause: recordRefusal (internal/relay/refusals.go:78-85) marks the present generation lost after refusals of any generation. It exempts a slot
 #   that has a stream only if that stream is on the same relay, and a refused applier tries every relay.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers; start_server new_subscriber "$SUBSCRIBER_STANDBY_PORT"
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 run_sql "$SUBSCRIBER_STANDBY_PORT" "CREATE TABLE t (id int PRIMARY KEY)"

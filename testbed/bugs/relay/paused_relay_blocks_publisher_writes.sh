@@ -5,7 +5,7 @@
 # Expected: the copy's backend is terminated, and writes continue. Actual: the DDL and every write to the table wait until the relay resumes.
 # Cause: the server-side guard sends a message in each iteration (internal/publisher/guard.go:28). Once the socket's buffer is full, it blocks in
 #   ClientWrite and terminates nothing. A TCP buffer is larger, so it takes longer to fill.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_server publisher "$PUBLISHER_PORT" "unix_socket_directories='$WORK_DIRECTORY'"; start_server subscriber "$SUBSCRIBER_PORT"
 query_both "CREATE TABLE t (id int PRIMARY KEY, value text)"
 query_publisher "INSERT INTO t SELECT i, repeat('x', 500) FROM generate_series(1, 200000) i" "CREATE PUBLICATION p FOR TABLE t"

@@ -6,7 +6,7 @@
 #   until relay1 marks its slot as lost.
 # Cause: findLeadingRelay (internal/apply/relaywatch.go:49) compares no relays while a copy is pending. The error of stageTables
 #   (internal/apply/staging.go:157) ends the session without setting hasRelayFailed, so every attempt uses the same relay.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (value text)" "CREATE TABLE added (id int PRIMARY KEY, note text)"
 query_publisher "CREATE PUBLICATION p FOR TABLE t" "INSERT INTO added SELECT i, repeat('n', 200) FROM generate_series(1, 100000) i"
@@ -14,9 +14,8 @@ TOP_KEYS='max_slot_lag = "64MiB"' SUBSCRIPTION_KEYS='max_copy_rate = "4MiB"'
 print_config 2 "$PUBLISHER_PORT" "$SUBSCRIBER_PORT" >pgfanout.toml
 PEER_PORT=$((BASE_PORT + 21)) PEER_PROXY_PORT=$((BASE_PORT + 14))
 print_config 2 "$PROXY_PORT" "$SUBSCRIBER_PORT" | sed "s/:$PEER_PORT/:$PEER_PROXY_PORT/" >relay2.toml
-start_link() { python3 "$LIBRARY_DIRECTORY/proxy.py" "$1" "$2" proxy_rate 2>>proxy.log & }
-start_link "$PROXY_PORT" "$PUBLISHER_PORT"; link_pids=$!
-start_link "$PEER_PROXY_PORT" "$PEER_PORT"; link_pids+=" $!"
+start_proxy "$PROXY_PORT" "$PUBLISHER_PORT"; link_pids=$!
+start_proxy "$PEER_PROXY_PORT" "$PEER_PORT"; link_pids+=" $!"
 start_relay relay1; wait_for_relay relay1
 start_relay relay2 -c relay2.toml; wait_for_relay relay2
 start_applier

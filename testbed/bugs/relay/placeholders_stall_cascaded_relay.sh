@@ -6,7 +6,7 @@
 # Actual: the relay stays stalled at "read pgfanout.bootstrap: no rows in result set", without a remedy; check exits with 0.
 # Cause: createPlaceholders (internal/publisher/builtin/placeholders.go) empties the tables, and the relay takes them for its own installed
 #   ones.
-. "$(dirname "$0")/../lib/tools.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 DOWNSTREAM_PORT=$((BASE_PORT + 4)); start_server downstream "$DOWNSTREAM_PORT"
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"

@@ -7,7 +7,7 @@
 # Actual: the end-of-recovery checkpoint invalidates the physical slots of both relays and removes their WAL. Every subscription is lost.
 # Cause: internal/relay/hosts/watcher.go:133 advances the slot with pg_replication_slot_advance, which PostgreSQL writes to disk only at a checkpoint,
 #   so a crash returns restart_lsn to that checkpoint. publisher.Check does not compare max_slot_wal_keep_size with max_wal_size.
-. "$(dirname "$0")/../lib/durability.sh"
+. "$(dirname "$0")/../lib.sh"
 create_volume publisher 900M; create_volume relay1 100M; create_volume relay2 100M
 start_server publisher "$PUBLISHER_PORT" fsync=on max_slot_wal_keep_size=256MB
 start_server subscriber "$SUBSCRIBER_PORT" fsync=on

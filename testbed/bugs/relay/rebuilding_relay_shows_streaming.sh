@@ -5,7 +5,7 @@
 # Expected: the row arrives, or the subscription is not streaming. Actual: it is streaming without an error, and nothing arrives.
 # Cause: the relay serves its old log in state rebuilding (internal/relay/replicate.go:92), and internal/cli/status/merge.go:111 reports only
 #   the relay state stalled as disconnected.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 print_config 2 "$PUBLISHER_PORT" "$SUBSCRIBER_PORT" >pgfanout.toml

@@ -5,7 +5,7 @@
 # Expected: relay2 keeps its intact spill file, and no slot is lost.
 # Actual: relay2 replaces it with the damaged one. At the commit both relays fail, and every slot is lost.
 # Cause: internal/relay/transfer/handler.go:65 sends checkpoint files unchecked, and fetch.go:81 verifies only the log before it replaces both directories.
-. "$(dirname "$0")/../lib/durability.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, value bytea)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 RELAY_KEYS='segment_size = "4MiB"' print_config 2 >pgfanout.toml

@@ -6,15 +6,14 @@
 # Actual: every slot is lost with "a failover or a restore of the publisher erased WAL that the relay had decoded".
 # Cause: CommitCheckpoint in internal/relay/datastore/checkpoint.go syncs the log, and then fails to store its fingerprint. Retention raises the floor
 #   above the last stored one. After the restart FindFork returns that fingerprint's end, and discardAfter rejects a floor above the fork.
-if [ -z "${IN_MOUNT_NAMESPACE:-}" ]; then IN_MOUNT_NAMESPACE=1 exec unshare --mount bash "$0" "$@"; fi
 . "$(dirname "$0")/../lib.sh"
 mkdir relay && mount -t tmpfs -o size=64m,mode=700 tmpfs relay || fail_setup "mount the relay's volume"
 trap 'umount --lazy "$WORK_DIRECTORY/relay"; remove_resources' EXIT
-get_relay_field() { "$PGFANOUT" status --json | jq -r ".relays[0].$1"; }
-has_reached_lsn() { has_result "$PUBLISHER_PORT" "SELECT '$(get_relay_field "$1")'::pg_lsn >= '$2'" t; }
-has_metadata_error() { get_relay_field error | grep -q metadata; }
-# fill_volume waits for two new segments, and then takes all space, including any that is freed later.
-fill_volume() {
+get_first_relay_field() { "$PGFANOUT" status --json | jq -r ".relays[0].$1"; }
+has_reached_lsn() { has_result "$PUBLISHER_PORT" "SELECT '$(get_first_relay_field "$1")'::pg_lsn >= '$2'" t; }
+has_metadata_error() { get_first_relay_field error | grep -q metadata; }
+# fill_volume_after_rotation waits for two new segments, and then takes all space, including any that is freed later.
+fill_volume_after_rotation() {
   exec python3 - <<'PYTHON'
 import glob, os, time
 descriptor = os.open("relay/filler", os.O_WRONLY | os.O_CREAT)
@@ -38,7 +37,7 @@ query_publisher "CREATE PUBLICATION p FOR TABLE t" \
 RELAY_KEYS='segment_size = "1MiB"' start_replication
 for attempt in $(seq 11); do
   [ "$attempt" != 11 ] || fail_setup "the volume was never filled between two checkpoints"
-  fill_volume & filler_pid=$!
+  fill_volume_after_rotation & filler_pid=$!
   sleep 1; touch started
   query_publisher "INSERT INTO t VALUES ('')"
   # The next checkpoint is due a second after this one. The last rows compress so well that their block needs no further page.

@@ -5,7 +5,7 @@
 # Expected: the relay bootstraps, the slot shows lost, and resync works, as with 0.3.0.
 # Actual: the relay stays rebuilding with "another relay named relay1 uses this database", and the slot never shows lost.
 # Cause: requireNoOtherDeployment in internal/relay/rebuild.go counts poll connections (CountRelayProcesses), and a relay has one for each address.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers "listen_addresses='127.0.0.1,127.0.0.2'"
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 is_control || PUBLISHER_DSN="host=127.0.0.1,127.0.0.2 port=$PUBLISHER_PORT user=postgres dbname=postgres"

@@ -7,7 +7,7 @@
 # Actual: the metric and `status` show most of the limit as remaining until the moment of the loss, and the alert never fires.
 # Cause: internal/relay/status.go:107 (estimateRetainedSize) assumes that the log's size is proportional to the WAL that it
 #   covers, while the loss is decided by the real sizes of the segments.
-. "$(dirname "$0")/../lib/freight.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id serial PRIMARY KEY, detail text)"; query_publisher "CREATE PUBLICATION p FOR TABLE orders" "CREATE TABLE report (line text)"
 RELAY_KEYS=$(printf 'metrics_address = "%s"\nsegment_size = "1MiB"' "$RELAY_METRICS")

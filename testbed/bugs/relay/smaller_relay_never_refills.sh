@@ -5,7 +5,7 @@
 # Expected: relay2 streams again. Actual: it stays stalled with "the copy needs N bytes" for as long as that backlog exists.
 # Cause: the transfer always has the peer's whole log (internal/relay/transfer/handler.go:41), and internal/relay/transfer/fetch.go:93 refuses it,
 #   although the relay would at once delete everything beyond its max_log_size (internal/publisher/slot/retention.go:60).
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 mkdir relay2 && mount -t tmpfs -o size=16M tmpfs relay2 || fail_setup "mount the volume of relay2"
 trap 'umount --lazy "$WORK_DIRECTORY/relay2"; remove_resources' EXIT
 start_servers

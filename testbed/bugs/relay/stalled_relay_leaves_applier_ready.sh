@@ -6,7 +6,7 @@
 #   long as the outage lasts, so neither PgfanoutSubscriptionDisconnected nor PgfanoutSubscriptionLagging can fire.
 # Cause: internal/cli/status/merge.go:111 derives the state from the stalled relay in the command only;
 #   internal/relay/status.go:90 and internal/apply/report.go:32 do not.
-. "$(dirname "$0")/../lib/freight.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"
 query_publisher "CREATE PUBLICATION p FOR TABLE orders" "CREATE ROLE replicator LOGIN SUPERUSER"

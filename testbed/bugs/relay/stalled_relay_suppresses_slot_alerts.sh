@@ -6,11 +6,11 @@
 # Actual: the slot is lost without PgfanoutSlotNearMaxLogSize; PgfanoutSlotLost asks for a `resync` of a streaming subscription.
 # Cause: internal/relay/metrics.go exports the outdated slot gauges of a stalled relay, and deploy/prometheus/alerts.yml aggregates them
 #   with those of the streaming one: max of remaining_log_bytes, max of state="lost".
-. "$(dirname "$0")/../lib/deployment.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY, payload uuid[])"
 query_publisher "CREATE PUBLICATION p FOR TABLE orders" "CREATE SEQUENCE order_ids"
-GLOBAL_KEYS='max_log_size = "32MiB"' write_configuration
+TOP_KEYS='max_log_size = "32MiB"' write_monitored_config
 socat "TCP-LISTEN:$PROXY_PORT,fork,reuseaddr" "TCP:127.0.0.1:$PUBLISHER_PORT" 2>/dev/null & PROXY_PID=$!
 sed "s/port=$PUBLISHER_PORT/port=$PROXY_PORT/" pgfanout.toml >relay2.toml
 start_relay relay1; start_relay relay2 -c relay2.toml; start_applier

@@ -5,7 +5,7 @@
 # Expected: the relay is stalled and names the cause. Its applier still receives the commits, promote refuses, and the relay recovers with the role.
 # Actual: it stays streaming until its physical slot is invalidated, after which every subscription is lost.
 # Cause: findStall in internal/relay/progress.go ignores a failed poll and a failed advance for as long as WAL is decoded.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE ROLE relay LOGIN SUPERUSER" "CREATE TABLE t (id serial PRIMARY KEY)" "CREATE PUBLICATION p FOR TABLE t"
 PUBLISHER_DSN="$(format_dsn "$PUBLISHER_PORT") user=relay" start_replication

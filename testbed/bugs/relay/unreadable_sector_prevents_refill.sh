@@ -6,7 +6,7 @@
 # Actual: relay1 reads the same block every 3 s and stays stalled. With DAMAGED_FILE=metadata it exits at every start.
 # Cause: ClassifyError (internal/relay/datastore/store.go:136), store.go:66, internal/changelog/cursor.go:173 and rowreader.go:120 count only
 #   checksum errors and missing files as damage.
-. "$(dirname "$0")/../lib/durability.sh"
+. "$(dirname "$0")/../lib.sh"
 create_volume relay1 100M
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"

@@ -7,7 +7,7 @@
 #   A table that the subscriber's owner has created stays independent.
 # Actual: the children stay without their parent, and `wait` succeeds.
 # Cause: addInheritance (internal/apply/inheritance.go) requires a record that 0.2.0 did not write, and only the first upgrade reports the links.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY, note text)" "CREATE TABLE audit (id int PRIMARY KEY)" "CREATE TABLE audit_1 (id int PRIMARY KEY)"
 set_up_publisher "CREATE TABLE orders_2 (PRIMARY KEY (id)) INHERITS (orders)" "ALTER TABLE audit_1 INHERIT audit" \

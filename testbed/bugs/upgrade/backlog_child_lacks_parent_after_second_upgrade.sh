@@ -5,11 +5,6 @@
 # Cause: the baseline of an upgrade omits a child that 0.3.0 has recorded as created (internal/apply/inheritance.go), because that record
 #   equals the record of a child that an operator has separated.
 . "$(dirname "$0")/../lib.sh"
-has_settled() { wait_for_subscriber 1 || has_state blocked; }
-accept_explicit_stop() {
-  wait_until 25 has_settled || fail_setup "neither current nor blocked"
-  ! has_state blocked || { echo "explicit stop: $(print_status)"; exit_with_result; }
-}
 upgrade_release() { kill "$RELAY_PID"; wait "$RELAY_PID"; PGFANOUT=$1; "$PGFANOUT" relay relay1 >>relay.log 2>&1 & RELAY_PID=$!; start_applier; }
 has_child_entry() { "$PGFANOUT" dump | grep -q '"table":"public.orders_2"'; }
 start_servers
@@ -24,7 +19,7 @@ is_control || { upgrade_release "${PGFANOUT_0_3_0:?}"; query_publisher "UPDATE o
 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM pg_inherits" 0 || fail_setup "the child has its parent before the last upgrade"
 upgrade_release "$current_binary"
 query_publisher "INSERT INTO orders_2 VALUES (3)" || fail_setup INSERT
-accept_explicit_stop
+exit_if_blocked
 query="SELECT array_agg(id ORDER BY id) FROM orders"
 if ! wait_until 5 has_result "$SUBSCRIBER_PORT" "$query" "{1,2,3}"; then
   record_fault "orders: expected {1,2,3}, actual $(query_subscriber "$query")"

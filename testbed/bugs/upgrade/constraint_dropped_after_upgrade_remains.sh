@@ -4,7 +4,7 @@
 # Expected: the row arrives, as without the upgrade (the control).
 # Actual: the drop is silently ignored, and the row is a conflict.
 # Cause: internal/decode/catalog/observe.go:50 ignores changes to pg_constraint tuples that the upgraded mirror lacks.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, amount int CONSTRAINT positive CHECK (amount > 0))"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"
 if is_control; then start_replication; else PGFANOUT=${PGFANOUT_0_2_0:?} start_replication; fi

@@ -8,7 +8,7 @@
 # Cause: CompleteDefinitions (internal/decode/catalog/upgrade.go) reads the constraints after the drop, so no entry has the difference, and it
 #   lacks the catalog changes of a prepared transaction. The copy that adaptToVersion1Prepare requests creates no partition.
 #   The file of a TRUNCATE that 0.1.0 prepared is not recorded as the applier's own.
-. "$(dirname "$0")/../lib/deployment.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY RANGE (id)" "CREATE TABLE orders_1 PARTITION OF orders FOR VALUES FROM (0) TO (100)" \
   "CREATE TABLE payments (id int PRIMARY KEY, amount int CONSTRAINT positive CHECK (amount > 0))"

@@ -9,11 +9,11 @@
 # Cause: the Prepare entry of 0.1.0 has no PreparedSchema message, so its stream omits the new partition's rows. adaptToVersion1Prepare
 #   (internal/decode/upgrade.go) covers only a PREPARE before the relay's own upgrade, and the applier's requirePreparedChanges
 #   requests no copy for a new partition.
-. "$(dirname "$0")/../lib/deployment.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY RANGE (id)" "CREATE TABLE orders_1 PARTITION OF orders FOR VALUES FROM (0) TO (100)"
 query_publisher "INSERT INTO orders VALUES (1)" "CREATE PUBLICATION p FOR TABLE orders WITH (publish_via_partition_root = true)"
-write_configuration
+write_monitored_config
 current_binary=$PGFANOUT PGFANOUT=${PGFANOUT_PREVIOUS:?}
 start_relay relay1; start_relay relay2; start_applier
 wait_until_healthy || fail_setup "first start"

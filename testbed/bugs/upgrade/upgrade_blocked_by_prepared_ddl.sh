@@ -6,7 +6,7 @@
 #   on the publisher. `resync` fails with the same error, and the table stays locked on the subscriber.
 # Cause: internal/apply/store/migrations/005_publisher_index.sql:2 creates an index on pgfanout.replicated_columns, which that
 #   transaction has written. Only the applier can end the transaction, and store.Open migrates before it does.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"
 query_publisher "CREATE PUBLICATION p FOR TABLE orders" "INSERT INTO orders VALUES (1)"
@@ -20,7 +20,7 @@ stop_applier; stop_relay
 query_publisher "COMMIT PREPARED 'migration'"
 PGFANOUT=$current_binary; start_relay; start_applier
 if run_command wait --timeout 30s; then
-  compare_rows "SELECT * FROM orders ORDER BY id"
+  expect_equal_rows "SELECT * FROM orders ORDER BY id"
 else
   record_fault "the subscription does not continue; prepared on the subscriber: $(query_subscriber "SELECT gid FROM pg_prepared_xacts")"
   run_command resync s

@@ -6,7 +6,7 @@
 # Actual: the current release installs one INSERT several times. The state is streaming, and wait exits with 0.
 # Cause: 0.3.0 committed the Copy entry's changes to the staging table and kept its snapshot_id. No migration resets pgfanout.copy_tables.snapshot_id,
 #   so internal/apply/copier/reuse.go (findDiscardReason) keeps the table, and the changes apply again.
-. "$(dirname "$0")/../lib/copies.sh"
+. "$(dirname "$0")/../lib.sh"
 CURRENT_BINARY=$PGFANOUT
 is_control || PGFANOUT=${PGFANOUT_0_3_0:-}
 [ -n "$PGFANOUT" ] || fail_setup "PGFANOUT_0_3_0 is not set"
@@ -29,5 +29,5 @@ PGFANOUT=$CURRENT_BINARY
 "$PGFANOUT" relay relay1 >>relay.log 2>&1 &
 start_applier
 wait_until 30 wait_for_subscriber 5 || fail_setup "wait failed: $(print_status)"
-compare_results "SELECT kind, count(*) FROM events GROUP BY 1 ORDER BY 1"
+expect_equal_rows "SELECT kind, count(*) FROM events GROUP BY 1 ORDER BY 1"
 exit_with_result

@@ -5,7 +5,7 @@
 # Expected: the subscription stops, and the rows remain.
 # Actual: the partition is emptied, and the state is streaming.
 # Cause: classify_unrecorded_partitions (store/functions/local_partitions.sql) accepts a leaf whose rows are newer than its attachment.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 is_control && FIRST_RELEASE=$PGFANOUT || FIRST_RELEASE=${PGFANOUT_0_3_0:?}
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1)"

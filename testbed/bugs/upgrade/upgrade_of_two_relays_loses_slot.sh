@@ -7,7 +7,8 @@
 # Cause: each upgraded relay adds its definitions to the first commit after its own restart (internal/decode/outcome.go:59), so each log has a
 #   Commit entry that the other lacks. A copy takes the log's last entry as its anchor, whatever the slice (internal/relay/stream/copy.go:83),
 #   and internal/relay/position.go:66 treats a missing anchor as an erased history.
-. "$(dirname "$0")/../lib/history.sh"
+. "$(dirname "$0")/../lib.sh"
+export PGCONNECT_TIMEOUT=10
 PREVIOUS_RELEASE=${PREVIOUS_RELEASE:-$PGFANOUT_0_2_0}
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY, value int NOT NULL DEFAULT 0 CHECK (value >= 0))"
@@ -29,8 +30,7 @@ publications = ["p"]
 dsn = "$(format_dsn "$SUBSCRIBER_PORT")"
 CONFIGURATION
 declare -A RELAY_PIDS
-start_relay() { "$PGFANOUT" relay "$1" >>"$1.log" 2>&1 & RELAY_PIDS[$1]=$!; }
-stop_relay() { kill "${RELAY_PIDS[$1]}"; wait "${RELAY_PIDS[$1]}"; : >"$1.log"; }
+stop_relay_and_clear_log() { kill "${RELAY_PIDS[$1]}"; wait "${RELAY_PIDS[$1]}"; : >"$1.log"; }
 CURRENT_RELEASE=$PGFANOUT
 is_control || PGFANOUT=$PREVIOUS_RELEASE
 start_relay relay1; start_relay relay2; start_applier
@@ -42,7 +42,7 @@ wait_for_subscriber 30 || fail_setup "first row"
 stop_applier
 PGFANOUT=$CURRENT_RELEASE
 for name in relay1 relay2; do
-  stop_relay "$name"; start_relay "$name"
+  stop_relay_and_clear_log "$name"; start_relay "$name"
   wait_until 30 grep -q "receiving WAL" "$name.log" || fail_setup "restart $name"
   query_publisher "INSERT INTO unpublished VALUES (1)"
 done
@@ -51,7 +51,7 @@ start_applier
 wait_for_subscriber 30 || fail_setup "stream after the upgrade: $(print_status)"
 
 "$PGFANOUT" resync s --table public.t && wait_for_subscriber 30 || fail_setup "resync --table: $(print_status)"
-stop_relay "$(get_status_field relay)"
+stop_relay_and_clear_log "$(get_status_field relay)"
 query_publisher "INSERT INTO t VALUES (2)"
 wait_for_subscriber 30 || record_fault "the subscription does not continue on the other relay: $(print_status)"
 exit_with_result

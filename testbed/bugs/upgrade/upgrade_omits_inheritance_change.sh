@@ -23,8 +23,8 @@ case ${VARIANT:-} in
   *) stop_applier; query_publisher "ALTER TABLE child NO INHERIT parent" ;;
 esac
 lsn=$(query_publisher "INSERT INTO marker VALUES (1)" "SELECT pg_current_wal_lsn()")
-has_relay_reached_lsn() { has_result "$PUBLISHER_PORT" "SELECT '$("$PGFANOUT" status --json | jq -r '.relays[0].end_lsn')'::pg_lsn >= '$lsn'" t; }
-wait_until 30 has_relay_reached_lsn || fail_setup "the relay does not reach $lsn"
+has_relay_reached_target() { has_result "$PUBLISHER_PORT" "SELECT '$("$PGFANOUT" status --json | jq -r '.relays[0].end_lsn')'::pg_lsn >= '$lsn'" t; }
+wait_until 30 has_relay_reached_target || fail_setup "the relay does not reach $lsn"
 if [ -n "${VARIANT:-}" ]; then wait_for_subscriber 30 || fail_setup "PREPARE"; stop_applier; fi
 kill "$RELAY_PID"; wait "$RELAY_PID"
 PGFANOUT=$PRESENT_RELEASE

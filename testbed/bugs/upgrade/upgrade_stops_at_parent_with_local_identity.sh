@@ -16,8 +16,7 @@ stop_applier; kill "$RELAY_PID"; wait "$RELAY_PID"
 "$PGFANOUT" relay relay1 >>relay.log 2>&1 &
 start_applier
 query_publisher "INSERT INTO orders_2 VALUES (3)"
-has_settled() { wait_for_subscriber 2 || has_state blocked; }
-wait_until 30 has_settled || fail_setup "neither applied nor blocked"
+wait_until 30 has_settled 2 || fail_setup "neither applied nor blocked"
 if has_state blocked; then
   query_subscriber "$(get_status_field failure.repair_sql)" || { record_fault "the repair SQL fails: $(print_status)"; exit_with_result; }
 fi

@@ -6,7 +6,7 @@
 # Actual: the new applier creates the child without its parent, and `wait` succeeds.
 # Cause: a definition of a version 2 change log lacks InheritedOIDs (internal/format/schema/definition.go), and the announcement of the
 #   completed definitions adds no missing inheritance.
-. "$(dirname "$0")/../lib/deployment.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"
 query_publisher "INSERT INTO orders VALUES (1)" "CREATE PUBLICATION p FOR TABLES IN SCHEMA public"

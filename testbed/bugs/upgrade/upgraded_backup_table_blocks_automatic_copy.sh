@@ -7,7 +7,7 @@
 #   name to the backup, so that item has outdated subscriber-only values.
 # Cause: 0.3.0 left the backup bound to the publisher's OID. internal/apply/binding.go (requireUnusedTable) accepts another table only during a
 #   requested copy (isHandedOver), even if that table is already bound to the same OID.
-. "$(dirname "$0")/../lib/copies.sh"
+. "$(dirname "$0")/../lib.sh"
 CURRENT_BINARY=$PGFANOUT
 is_control || PGFANOUT=${PGFANOUT_0_3_0:-}
 [ -n "$PGFANOUT" ] || fail_setup "PGFANOUT_0_3_0 is not set"

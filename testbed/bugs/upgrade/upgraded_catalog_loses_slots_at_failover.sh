@@ -5,15 +5,15 @@
 # Expected: the subscription continues, as without the upgrade (the control).
 # Actual: all slots are lost.
 # Cause: internal/decode/catalog/page.go:120 finds no summary, because the upgrade does not query them.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 start_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"
 query_both "CREATE TABLE t (id int PRIMARY KEY)"
 # The columns fill pages of pg_attribute of their own.
 set_up_publisher "CREATE PUBLICATION p FOR TABLE t" "CREATE TABLE unpublished ($(seq -f 'c%g int' -s, 600))" "VACUUM pg_attribute" CHECKPOINT
-PUBLISHER_DSN=$(format_two_host_dsn "$PUBLISHER_PORT" "$PROXY_PORT")
+PUBLISHER_DSN=$(format_hosts_dsn "$PUBLISHER_PORT" "$PROXY_PORT")
 if is_control; then start_configured_replication; else PGFANOUT=${PGFANOUT_PREVIOUS:?} start_configured_replication; fi
-start_proxy "$PROXY_PORT" "$STANDBY_PORT"
+start_socat_proxy "$PROXY_PORT" "$STANDBY_PORT"
 set_up_publisher "ALTER SYSTEM SET synchronous_standby_names = 'standby'" "SELECT pg_reload_conf()" >/dev/null
 stop_applier; stop_relay; start_relay; start_applier
 set_up_publisher "INSERT INTO t VALUES (1)"; require_subscriber

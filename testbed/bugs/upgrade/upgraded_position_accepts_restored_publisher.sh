@@ -6,7 +6,7 @@
 # Actual: the subscriber keeps the erased row and skips a new one; wait exits with 0.
 # Cause: internal/relay/position.go:59 (checkAnchor) accepts an anchor without a commit record, and the first stream after the upgrade does not store
 #   one.
-. "$(dirname "$0")/../lib/known.sh"
+. "$(dirname "$0")/../lib.sh"
 current_release=$PGFANOUT
 is_control || PGFANOUT=${PGFANOUT_PREVIOUS:?}
 start_servers

@@ -6,7 +6,7 @@
 #   at most 2" until everything is upgraded, and there is no downgrade.
 # Cause: the relay's refusal counts as `disconnected`, so internal/cli/verify/stopped.go:61 calls StartMaintenance, which
 #   migrates and fences before any relay has answered.
-. "$(dirname "$0")/../lib/operator.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE orders"
 current_binary=$PGFANOUT PGFANOUT=${PGFANOUT_0_2_0:?}
