@@ -47,7 +47,7 @@ func (s *session) admitNewSubscriber(ctx context.Context, conn *pgx.Conn) error 
 		return err
 	}
 	s.progress.startSession(&order.State{}, nil)
-	stream, err := client.OpenStream(ctx, newStreamRequest(s.subscription, &order.State{}, order.Request{}, s.progress.getSessionID()))
+	stream, err := s.awaitAdmission(ctx, newStreamRequest(s.subscription, &order.State{}, order.Request{}, s.progress.getSessionID()))
 	if err != nil {
 		s.hasRelayFailed.Store(true)
 		return err

@@ -67,6 +67,7 @@ func (s *session) continueStream(cause error) (*protocol.Stream, error) {
 	s.progress.renewSessionID()
 	s.switchRelay()
 	s.streamStartLSN = state.Position.LSN
+	defer s.progress.startup.finishSteps()
 	stream, err := s.requestStream(newStreamRequest(s.subscription, state, prepares, s.progress.getSessionID()))
 	if err != nil && !protocol.HasCode(err, protocol.CodeRewind) {
 		return nil, err

@@ -21,7 +21,7 @@ func (p *statusTracker) getFollowedEpoch() protocol.FollowedEpoch {
 // requestStream opens a stream of the current relay, and stores its epoch. The control connection must be idle.
 func (s *session) requestStream(request protocol.StreamRequest) (*protocol.Stream, error) {
 	request.FollowedEpoch = s.progress.getFollowedEpoch()
-	stream, err := s.relay.getClient().OpenStream(s.group.ctx, request)
+	stream, err := s.awaitAdmission(s.group.ctx, request)
 	if err != nil || stream.Info.FollowedEpoch == request.FollowedEpoch {
 		return stream, err
 	}

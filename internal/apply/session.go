@@ -46,10 +46,13 @@ func (a *applier) runSession(ctx context.Context) error {
 		a.switchRelay()
 	}
 	a.progress.startHostCheck()
+	a.progress.startup.enterStep(a.logger, stepConnection)
+	defer a.progress.startup.finishSteps()
 	conn, err := connectSubscriber(ctx, a.subscription)
 	if err != nil {
 		return err
 	}
+	a.progress.startup.enterStep(a.logger, stepRecovery)
 	defer sqlconn.Close(conn)
 	group := newTaskGroup(ctx)
 	control := &controlConnection{subscriptionName: a.subscription.Name, processContext: ctx, sessionContext: group.ctx, activity: &activity{}}
@@ -266,6 +269,7 @@ func (s *session) startParts(info *protocol.StreamInfo, recovered *recoveredStat
 	} else {
 		s.group.startTask(func() error { return follower.followPublisher(s.progress.isCopying) })
 	}
+	s.progress.startup.finishSteps()
 	s.progress.startStream(*info)
 
 	if err = s.startSchemaTasks(connector); err != nil {

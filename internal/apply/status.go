@@ -38,6 +38,7 @@ type checkTimes struct {
 // statusTracker is the applier's state as the relay and the metrics see it.
 type statusTracker struct {
 	flushShare    flushShare
+	startup       startupWatcher
 	subscription  string
 	replayCount   atomic.Int64
 	copy          copier.Progress
@@ -238,6 +239,9 @@ func (p *statusTracker) setStall(cause *failure.Error, longStatement string) {
 func (p *statusTracker) getProblem() *problem {
 	if p.recurring != nil && time.Now().Before(p.recurring.recurrenceDeadline) {
 		return cmp.Or(p.stall, p.recurring)
+	}
+	if slowStartup := p.startup.getProblem(p.subscription); slowStartup != nil {
+		return cmp.Or(p.stall, p.problem, slowStartup)
 	}
 	if p.isStreaming && time.Since(p.answeredAt) > silenceReportDelay {
 		return cmp.Or(p.stall, p.problem, newProblem(errSubscriberSilent, p.subscription, ""))

@@ -49,6 +49,9 @@ func NewClient(cfg *config.Config, relay *config.Relay, identity credential.Iden
 	return client, nil
 }
 
+// GetRelayName returns the name of the relay.
+func (c *Client) GetRelayName() string { return c.relay.Name }
+
 // Close closes the idle connections. Open streams continue.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

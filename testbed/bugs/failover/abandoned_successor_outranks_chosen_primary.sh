@@ -7,7 +7,7 @@
 # Expected: the subscriber has the rows of the chosen primary, also after another `resync`. CONTROL=1 leaves the successor stopped.
 # Actual: the relays follow the higher timeline, and the slot is lost.
 # Cause: only a relay that had seen the successor knew of the choice.
-. "$(dirname "$0")/../lib/failover.sh"
+. "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (value text)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 create_standby standby "$STANDBY_PORT" "$PUBLISHER_PORT"

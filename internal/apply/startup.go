@@ -1,0 +1,74 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"pgfanout/internal/protocol"
+)
+
+const (
+	stepConnection = "a connection to the subscriber"
+	stepRecovery   = "the subscriber, on which it reads its position and prepares the tables"
+)
+
+// startupWatcher reports the step in which a session has waited for its stream for silenceReportDelay. No timeout
+// would report every step in time, and the admission has none: a relay sends keepalives while it waits for its disk.
+// The zero value is idle.
+type startupWatcher struct {
+	mutex  sync.Mutex
+	step   string
+	timer  *time.Timer // nil while idle
+	isSlow bool
+}
+
+// enterStep names what the session waits for. The delay runs from the first step since finishSteps.
+func (w *startupWatcher) enterStep(logger *slog.Logger, step string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.step = step
+	if w.timer != nil {
+		return
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(silenceReportDelay, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if w.timer == timer {
+			w.isSlow = true
+			logger.Warn("the session has no stream yet", "duration", silenceReportDelay, "waiting_for", w.step)
+		}
+	})
+	w.timer = timer
+}
+
+// finishSteps follows the start of a stream, and the end of a session.
+func (w *startupWatcher) finishSteps() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.timer != nil {
+		w.timer.Stop()
+	}
+	w.timer, w.isSlow = nil, false
+}
+
+// getProblem returns nil unless the steps have lasted for silenceReportDelay.
+func (w *startupWatcher) getProblem(subscriptionName string) *problem {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isSlow {
+		return nil
+	}
+	return newProblem(fmt.Errorf("the applier has had no stream for more than %s, and waits for %s", silenceReportDelay, w.step), subscriptionName, "")
+}
+
+// awaitAdmission opens a stream of the current relay, as a step of the startupWatcher.
+func (a *applier) awaitAdmission(ctx context.Context, request protocol.StreamRequest) (*protocol.Stream, error) {
+	client := a.relay.getClient()
+	a.progress.startup.enterStep(a.logger, fmt.Sprintf("relay %s to admit its request; check the log and the disk of that relay", client.GetRelayName()))
+	defer a.progress.startup.enterStep(a.logger, stepRecovery)
+	return client.OpenStream(ctx, request)
+}
