@@ -12,6 +12,9 @@ import (
 	"syscall"
 )
 
+// raceDirectoryName is the subdirectory of bin for the builds with the race detector.
+const raceDirectoryName = "test-race"
+
 // binaryPaths maps a command name to the function that locates or builds it once.
 var binaryPaths sync.Map
 
@@ -25,9 +28,21 @@ func GetBinary(name string) (string, error) {
 				return path, nil
 			}
 		}
-		return buildBinary(name)
+		info, ok := debug.ReadBuildInfo()
+		return buildBinary(name, ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}))
 	}))
 	return getPath.(func() (string, error))()
+}
+
+var buildWithoutRaceDetector = sync.OnceValues(func() (string, error) { return buildBinary("pgfanout", false) })
+
+// getPollingBinary returns the build of t.Binary without the race detector, whose start takes 40 ms of CPU time
+// instead of 9. A poll reads only standard output, so it would not notice the report of a race.
+func (t *Topology) getPollingBinary() (string, error) {
+	if filepath.Base(filepath.Dir(t.Binary)) != raceDirectoryName {
+		return t.Binary, nil
+	}
+	return buildWithoutRaceDetector()
 }
 
 func findModuleDirectory() (string, error) {
@@ -35,16 +50,14 @@ func findModuleDirectory() (string, error) {
 	return strings.TrimSpace(string(output)), err
 }
 
-func buildBinary(name string) (string, error) {
+func buildBinary(name string, hasRaceDetector bool) (string, error) {
 	moduleDirectory, err := findModuleDirectory()
 	if err != nil {
 		return "", fmt.Errorf("find the source of %s: run `make build` and use bin/testbed, or run inside the checkout: %w", name, err)
 	}
-	info, ok := debug.ReadBuildInfo()
-	hasRaceDetector := ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	path := filepath.Join(moduleDirectory, "bin", "test", name)
 	if hasRaceDetector {
-		path = filepath.Join(moduleDirectory, "bin", "test-race", name)
+		path = filepath.Join(moduleDirectory, "bin", raceDirectoryName, name)
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return "", err

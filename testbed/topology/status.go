@@ -105,10 +105,14 @@ func WaitUntil(ctx context.Context, check func(context.Context) error) error {
 
 // RunCommand runs `pgfanout ARGUMENTS -c FILE`. A nonzero exit code is not an error. The error of a timeout has the command's goroutines.
 func (t *Topology) RunCommand(ctx context.Context, arguments ...string) (CommandResult, error) {
+	return t.runBinary(ctx, t.Binary, arguments...)
+}
+
+func (t *Topology) runBinary(ctx context.Context, binary string, arguments ...string) (CommandResult, error) {
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(ctx, t.Binary, append(arguments, "-c", t.ConfigPath)...)
+	command := exec.CommandContext(ctx, binary, append(arguments, "-c", t.ConfigPath)...)
 	command.Stdout = &stdout
 	command.Stderr = &stderr
 	// The race detector otherwise sleeps for one second before each exit.
@@ -132,7 +136,11 @@ func (t *Topology) RunCommand(ctx context.Context, arguments ...string) (Command
 
 // GetStatus runs `pgfanout status --json`.
 func (t *Topology) GetStatus(ctx context.Context) (*Status, error) {
-	result, err := t.RunCommand(ctx, "status", "--json")
+	binary, err := t.getPollingBinary()
+	if err != nil {
+		return nil, err
+	}
+	result, err := t.runBinary(ctx, binary, "status", "--json")
 	if err != nil {
 		return nil, err
 	}

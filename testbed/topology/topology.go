@@ -120,6 +120,9 @@ func Create(ctx context.Context, options Options) (_ *Topology, err error) {
 			return nil, err
 		}
 	}
+	if _, err = t.getPollingBinary(); err != nil { // a build must not count towards the timeout of a wait
+		return nil, err
+	}
 	t.Directory, err = os.MkdirTemp("", "pgfanout-topology-")
 	if err != nil {
 		return nil, err
