@@ -30,6 +30,14 @@ func (e *ddlRunner) loadOwner(table pg.OID) (*target.Table, error) {
 	return target.LoadOwner(e.sessionContext, e.store.Conn, name)
 }
 
+func (e *ddlRunner) loadOwnerForDDL(table pg.OID) (*target.Table, error) {
+	name, err := e.readTableName(table)
+	if err != nil {
+		return nil, err
+	}
+	return target.LoadOwnerForDDL(e.sessionContext, e.store.Conn, name)
+}
+
 // loadOwnerForTypes returns nil unless a less privileged role controls code of statement.NewTypes.
 func (e *ddlRunner) loadOwnerForTypes(statement ddl.Statement) (*target.Table, error) {
 	if statement.NewTypes == nil {
@@ -59,7 +67,7 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 	if statement.ScannedTable == 0 {
 		return execute(statement.SQL)
 	}
-	owner, err := e.loadOwner(statement.ScannedTable)
+	owner, err := e.loadOwnerForDDL(statement.ScannedTable)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +85,7 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 	if _, err = e.store.Conn.Exec(e.sessionContext, "LOCK TABLE "+owner.Source.Name.Quote()+" IN SHARE UPDATE EXCLUSIVE MODE"); err != nil {
 		return nil, err
 	}
-	if owner, err = e.loadOwner(statement.ScannedTable); err != nil {
+	if owner, err = e.loadOwnerForDDL(statement.ScannedTable); err != nil {
 		return nil, err
 	}
 	if owner.HasCode() {

@@ -85,7 +85,7 @@ func (e partitionEditor) listAlignment(child, parent *ddl.Table) (statements, co
 	if err != nil || len(alignment) == 0 {
 		return statements, confined, isLossy, err
 	}
-	owner, err := target.LoadOwner(e.sessionContext, e.store.Conn, parent.Name)
+	owner, err := target.LoadOwnerForDDL(e.sessionContext, e.store.Conn, parent.Name)
 	for index := len(transfer); owner != nil && index < len(confined); index++ {
 		confined[index] = owner.ConfineDefinition(confined[index], hasSameOwner)
 	}
@@ -106,7 +106,7 @@ func (e partitionEditor) confineAttachment(parent *ddl.Table, child schema.Table
 	if !hasExpressions {
 		return attachSQL, err
 	}
-	owner, err := target.LoadOwner(e.sessionContext, e.store.Conn, parent.Name)
+	owner, err := target.LoadOwnerForDDL(e.sessionContext, e.store.Conn, parent.Name)
 	if owner == nil {
 		return attachSQL, err
 	}

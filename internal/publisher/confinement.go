@@ -17,19 +17,37 @@ import (
 //
 // A confined query becomes a temporary view, which reads with pgfanout's privileges and so without row security. A
 // SECURITY DEFINER function of the owner selects from it. Both are rolled back. The zero value confines nothing.
+//
+// The owner can add such an expression until the query is planned, so a query that needs confinement never runs without it.
 type Confinement struct {
 	role string // quoted
 	// usesByteaColumns makes the view return each value's binary format, since a view needs USAGE on the types of its columns.
 	usesByteaColumns bool
+	eventTriggers    eventTriggers
 }
 
-// canDisableTriggersSQL is true if the session can disable every event trigger, which takes PostgreSQL 17.
-const canDisableTriggersSQL = `current_setting('event_triggers', true) IS NOT NULL AND current_setting('is_superuser')::bool`
+// MissingGrantsError refuses a query that the connection's role cannot confine.
+type MissingGrantsError struct {
+	Cause     string
+	RemedySQL string // for a superuser of the queried server
+}
 
-// confinementSQL selects the role that a query of table $1 runs as, the grants that the session lacks to confine it, and one function
-// that a less privileged role owns. Of several owners it prefers one whose privileges all the others have, and then that of table $1.
-// A table without such a function can get one before the query is planned, so pgfanout_confined replaces an owner that the session cannot become.
-// $2 is isCopy of chooseConfinement, and the last column is Confinement.usesByteaColumns.
+func (e *MissingGrantsError) Error() string { return e.Describe("publisher") }
+
+// Describe returns the cause and the remedy. server is "publisher" or "subscriber".
+func (e *MissingGrantsError) Describe(server string) string {
+	return e.Cause + "; on the " + server + ", run: " + e.RemedySQL
+}
+
+// Unwrap makes the error a failure, which blocks a copy until its cause is removed.
+func (e *MissingGrantsError) Unwrap() error {
+	return failure.New(failure.CodeUnclassified, "%s", e.Error())
+}
+
+// confinementSQL selects the role that a query of table $1 runs as, and the statements that the session needs to confine it. Of several owners
+// it prefers one whose privileges all the others have, and then that of table $1. pgfanout_confined replaces an owner that the
+// session cannot become, unless the table has a function of a less privileged role, which can need that owner's privileges.
+// $2 is isCopy of chooseConfinement. Any other query converts text to the columns' types, which runs the code of their owners.
 const confinementSQL = `WITH RECURSIVE descendants AS (
 		SELECT $1::oid AS oid UNION SELECT inhrelid FROM descendants JOIN pg_class USING (oid) JOIN pg_inherits ON inhparent = oid WHERE relkind = 'p'
 	), ancestors AS (
@@ -49,8 +67,15 @@ const confinementSQL = `WITH RECURSIVE descendants AS (
 		WHERE NOT pg_has_role(proowner, current_user, 'USAGE')
 	), table_owners AS (
 		SELECT relowner FROM tables, pg_class WHERE oid = ANY (oids) AND NOT pg_has_role(relowner, current_user, 'USAGE')
+	), types AS (
+		SELECT atttypid AS type FROM pg_attribute WHERE attrelid = $1 AND atttypid >= 16384 AND NOT $2
+		UNION SELECT part FROM types JOIN pg_type ON oid = type, LATERAL (SELECT greatest(typelem, typbasetype)
+			UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid
+			UNION ALL SELECT unnest(ARRAY[rngtypid, rngsubtype]) FROM pg_range WHERE type IN (rngtypid, rngmultitypid)) parts (part) WHERE part >= 16384
 	), owners AS (
 		TABLE table_owners UNION SELECT proowner FROM functions WHERE NOT EXISTS (TABLE table_owners)
+		UNION SELECT typowner FROM types JOIN pg_type ON oid = type
+		WHERE NOT pg_has_role(typowner, current_user, 'USAGE') AND NOT EXISTS (TABLE table_owners) AND NOT EXISTS (TABLE functions)
 	), preferred AS (
 		SELECT coalesce(
 			(SELECT min(relowner) FROM owners o WHERE (SELECT bool_and(pg_has_role(relowner, o.relowner, 'USAGE')) FROM owners)),
@@ -62,27 +87,21 @@ const confinementSQL = `WITH RECURSIVE descendants AS (
 			LATERAL (SELECT CASE typsubscript WHEN 'array_subscript_handler'::regproc THEN typelem ELSE t.oid END) element (element_oid)
 		WHERE attrelid = $1 AND NOT has_type_privilege(t.oid, 'USAGE')
 	), chosen AS (
-		SELECT CASE WHEN NOT EXISTS (TABLE functions) AND NOT pg_has_role(oid, privilege) AND pg_has_role(unprivileged::oid, privilege)
-			THEN unprivileged::oid ELSE oid END AS oid, privilege
-		FROM preferred, to_regrole('pgfanout_confined') unprivileged,
-			(SELECT CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END AS privilege) required
+		SELECT CASE WHEN EXISTS (TABLE functions) OR pg_has_role(oid, privilege) THEN pg_get_userbyid(oid) ELSE 'pgfanout_confined' END AS name, privilege
+		FROM preferred, (SELECT CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END AS privilege) required
 	)
-	SELECT oid::regrole::text, CASE WHEN current_setting('is_superuser')::bool THEN '' ELSE concat_ws('; ',
-			CASE WHEN NOT pg_has_role(oid, privilege)
-				THEN format('GRANT %s TO %I', oid::regrole, current_user) || CASE WHEN pg_has_role(oid, 'MEMBER') THEN ' WITH SET TRUE' ELSE '' END END,
-			CASE WHEN NOT (has_database_privilege(oid, current_database(), 'TEMPORARY') AND has_database_privilege(current_database(), 'TEMPORARY'))
-				THEN format('GRANT TEMPORARY ON DATABASE %I TO %s, %I', current_database(), oid::regrole, current_user) END,
-			(SELECT string_agg(format('GRANT USAGE ON TYPE %s TO %I', type, current_user), '; ' ORDER BY type) FROM unusable_types WHERE NOT $2),
-			CASE WHEN NOT has_parameter_privilege('session_replication_role', 'SET')
-					AND EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D' AND starts_with(evtevent, 'ddl_command'))
-				THEN format('GRANT SET ON PARAMETER session_replication_role TO %I', current_user) END) END,
-		coalesce((SELECT min(oid::regprocedure::text) FROM functions), ''), quote_ident(current_user), $1::regclass::text, EXISTS (TABLE unusable_types)
-	FROM chosen
-	WHERE EXISTS (TABLE functions) OR ` + canDisableTriggersSQL + `
-		OR NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') AND starts_with(evtevent, 'ddl_command'))`
+	SELECT quote_ident(name), concat_ws('; ',
+			CASE WHEN role IS NULL THEN format('CREATE ROLE %I ROLE %I', name, current_user) WHEN NOT pg_has_role(role::oid, privilege)
+				THEN format('GRANT %I TO %I', name, current_user) || CASE WHEN pg_has_role(role::oid, 'MEMBER') THEN ' WITH SET TRUE' ELSE '' END END,
+			CASE WHEN NOT current_setting('is_superuser')::bool AND NOT (has_database_privilege(current_database(), 'TEMPORARY')
+					AND has_database_privilege(CASE WHEN role IS NULL THEN 'public' ELSE name END, current_database(), 'TEMPORARY'))
+				THEN format('GRANT TEMPORARY ON DATABASE %I TO %I, %I', current_database(), name, current_user) END,
+			(SELECT string_agg(format('GRANT USAGE ON TYPE %s TO %I', type, current_user), '; ' ORDER BY type) FROM unusable_types WHERE NOT $2)),
+		quote_ident(current_user), $1::regclass::text, EXISTS (TABLE unusable_types), triggers.*
+	FROM chosen, to_regrole(quote_ident(name)) role, (` + eventTriggersSQL + `) triggers`
 
 // ChooseConfinement returns the confinement for the queries of a table and its partitions. If conn's role lacks a
-// grant for that, it refuses only a table that has such code.
+// grant for that, the error is a *MissingGrantsError.
 func ChooseConfinement(ctx context.Context, conn *pgx.Conn, table pg.OID) (Confinement, error) {
 	return chooseConfinement(ctx, conn, table, false)
 }
@@ -90,18 +109,19 @@ func ChooseConfinement(ctx context.Context, conn *pgx.Conn, table pg.OID) (Confi
 // chooseConfinement needs no USAGE on the columns' types if isCopy is true. Any other query can have a constant
 // of such a type or a cast to it, for which CREATE VIEW requires that privilege in PostgreSQL 18.6.
 func chooseConfinement(ctx context.Context, conn *pgx.Conn, table pg.OID, isCopy bool) (Confinement, error) {
-	var owner, missingGrants, function, role, tableName string
-	var hasUnusableType bool
-	switch err := conn.QueryRow(ctx, confinementSQL, table, isCopy).Scan(&owner, &missingGrants, &function, &role, &tableName, &hasUnusableType); {
-	case errors.Is(err, pgx.ErrNoRows):
+	var c Confinement
+	var missingGrants, role, tableName string
+	err := conn.QueryRow(ctx, confinementSQL, table, isCopy).
+		Scan(&c.role, &missingGrants, &role, &tableName, &c.usesByteaColumns, &c.eventTriggers.grantSQL, &c.eventTriggers.alterSQL, &c.eventTriggers.isSuperuser)
+	if errors.Is(err, pgx.ErrNoRows) {
 		return Confinement{}, nil
-	case err != nil || missingGrants == "":
-		return Confinement{role: owner, usesByteaColumns: hasUnusableType}, err
-	case function != "":
-		return Confinement{}, failure.New(failure.CodeUnclassified, "a query of table %s would run function %s, which a less privileged role owns, as role %s; "+
-			"on the publisher, make a superuser the function's owner, or run: %s", tableName, function, role, missingGrants)
+	} else if err != nil || missingGrants == "" {
+		return c, err
 	}
-	return Confinement{}, nil
+	return Confinement{}, &MissingGrantsError{
+		Cause:     fmt.Sprintf("role %s cannot confine a query of table %s, in which a less privileged owner could run a function as that role", role, tableName),
+		RemedySQL: joinStatements(missingGrants, c.eventTriggers.grantSQL),
+	}
 }
 
 // RunQuery calls run with an equivalent of query, which is one SELECT without parameters. Its columns may have other
@@ -176,11 +196,7 @@ func (c Confinement) createFunction(ctx context.Context, conn *pgx.Conn, query, 
 	if len(columns) > 0 {
 		view += " (" + strings.Join(columns, ", ") + ")"
 	}
-	// The settings keep the publisher's event triggers from firing.
-	return conn.PgConn().Exec(ctx, fmt.Sprintf(`
-		SELECT set_config('session_replication_role', 'replica', true) WHERE has_parameter_privilege('session_replication_role', 'SET');
-		SELECT set_config('event_triggers', 'off', true) WHERE `+canDisableTriggersSQL+`;
-		CREATE TEMPORARY VIEW %s AS %s; GRANT SELECT ON pg_temp.pgfanout_rows TO %s;
+	return c.eventTriggers.executeDDL(ctx, conn, fmt.Sprintf(`CREATE TEMPORARY VIEW %s AS %s; GRANT SELECT ON pg_temp.pgfanout_rows TO %s;
 		CREATE FUNCTION pg_temp.pgfanout_read() RETURNS %s SECURITY DEFINER; GRANT EXECUTE ON FUNCTION pg_temp.pgfanout_read() TO PUBLIC;
-		ALTER FUNCTION pg_temp.pgfanout_read() OWNER TO %[3]s`, view, query, c.role, definition)).Close()
+		ALTER FUNCTION pg_temp.pgfanout_read() OWNER TO %[3]s`, view, query, c.role, definition))
 }

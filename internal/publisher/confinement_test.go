@@ -99,10 +99,14 @@ func TestIndexFunctionWithUnqualifiedName(t *testing.T) {
 
 func TestSuperuserIsConfinedBesideEventTrigger(t *testing.T) {
 	t.Parallel()
-	server := pgserver.StartForTest(t, pgserver.Options{Version: 18})
-	pgserver.MustExec(t, server.ConnectForTest(t, "postgres"), `CREATE ROLE app; CREATE TABLE item AS SELECT 1 AS id; ALTER TABLE item OWNER TO app;
-		CREATE FUNCTION reject_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'DDL'; END $$;
-		CREATE EVENT TRIGGER reject_ddl ON ddl_command_start EXECUTE FUNCTION reject_ddl(); ALTER EVENT TRIGGER reject_ddl ENABLE ALWAYS`)
-	output, err := copyTable(t, server, "SELECT 'role ' || current_user FROM ONLY public.item")
-	requireEqual(t, "the query runs as the owner", true, strings.Contains(output, "role app"), err)
+	for _, version := range []int{15, 18} {
+		server := pgserver.StartForTest(t, pgserver.Options{Version: version})
+		admin := server.ConnectForTest(t, "postgres")
+		pgserver.MustExec(t, admin, `CREATE ROLE app; CREATE TABLE item AS SELECT 1 AS id; ALTER TABLE item OWNER TO app;
+			CREATE FUNCTION reject_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'DDL'; END $$;
+			CREATE EVENT TRIGGER reject_ddl ON ddl_command_start EXECUTE FUNCTION reject_ddl(); ALTER EVENT TRIGGER reject_ddl ENABLE ALWAYS`)
+		output, err := copyTable(t, server, "SELECT 'role ' || current_user FROM ONLY public.item")
+		requireEqual(t, fmt.Sprint("the query runs as the owner on version ", version), true, strings.Contains(output, "role app"), err)
+		requireEqual(t, "state of the trigger", "A", pgserver.MustQueryValue[string](t, admin, "SELECT evtenabled::text FROM pg_event_trigger"), nil)
+	}
 }

@@ -15,6 +15,22 @@ const (
 	enableProbeSQL    = " EXECUTE FUNCTION probe_trigger(); ALTER TABLE %[1]s ENABLE ALWAYS TRIGGER probe"
 )
 
+// escapeProbeSQL counts with a sequence, because the applier retries a failed transaction, and may succeed with a new model.
+const escapeProbeSQL = `CREATE SCHEMA probe; GRANT USAGE ON SCHEMA probe TO PUBLIC; CREATE SEQUENCE probe.escape_count; GRANT ALL ON probe.escape_count TO PUBLIC;
+CREATE FUNCTION probe.report_escape() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+	RAISE LOG 'escape in: %', pg_catalog.current_query();
+	PERFORM pg_catalog.nextval('probe.escape_count');
+	RAISE 'ran as %', current_user;
+END $$`
+
+func (s *scenario) requireNoEscape() {
+	for _, server := range []string{"p>", "s>"} {
+		if s.countsEscapes && pgserver.MustQueryValue[bool](s.t, s.getConn(server), "SELECT is_called FROM probe.escape_count") {
+			s.t.Fatalf("%s probe.report_escape() was called: expected every function of an owner to be confined", server)
+		}
+	}
+}
+
 var ownerObjects = append([]string{
 	"ALTER TABLE %[1]s ADD doubled int GENERATED ALWAYS AS (2 * probe_role(quantity)) STORED",
 	"ALTER TABLE %[1]s ALTER quantity SET DEFAULT probe_role(0), ADD origin int DEFAULT probe_role(1)",

@@ -35,6 +35,7 @@ const stepTimeout = time.Minute
 //	start_relay                                      starts the relay, and waits until it decodes
 //	restore_dump                                     runs the publisher's pg_dump --schema-only on the subscriber
 //	kill relay|applier
+//	count_escapes                                    creates probe.report_escape() on both servers; any call of it fails the scenario
 //	pgfanout ARGUMENT...                             runs a command
 //	converge                                         waits, and compares the subscriber with its slice
 //	stop FRAGMENT                                    waits for a stop whose error contains the fragment
@@ -57,6 +58,7 @@ func TestScenarios(t *testing.T) {
 				t.Parallel()
 				s, steps := createScenario(t, lines[1:])
 				s.runSteps(steps...)
+				s.requireNoEscape()
 			})
 		}
 	}
@@ -70,7 +72,8 @@ type scenario struct {
 	conns map[string]*pgx.Conn
 	stop  reportedStop
 
-	repairSQL string // of the last stop or failure step
+	repairSQL     string // of the last stop or failure step
+	countsEscapes bool
 }
 
 // createScenario consumes the server steps, and returns the others.
@@ -117,6 +120,9 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 		return s.getConn(verb).PgConn().Exec(ctx, argument).Close()
 	case "both>":
 		s.runSteps("s> "+argument, "p> "+argument)
+	case "count_escapes":
+		s.countsEscapes = true
+		s.runSteps("both> " + escapeProbeSQL)
 	case "publications":
 		subscriber.Publications = strings.Fields(argument)
 		return s.top.WriteConfig()

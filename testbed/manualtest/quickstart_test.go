@@ -96,7 +96,11 @@ func TestDocumentedRolesSuffice(t *testing.T) {
 			grants = append(grants, block.text)
 		}
 	}
-	top := topology.CreateForTest(t, newRunbookOptions())
+	options := newRunbookOptions()
+	options.Schema += `; CREATE ROLE app; CREATE DOMAIN amount AS int; CREATE TABLE invoices (id int PRIMARY KEY, amount amount);
+		ALTER DOMAIN amount OWNER TO app; ALTER TABLE invoices OWNER TO app`
+	options.PublisherSQL += ", invoices; INSERT INTO invoices VALUES (1, 1)"
+	top := topology.CreateForTest(t, options)
 	top.Publisher.MustExec(t, grants[0])
 	top.Subscribers[0].MustExec(t, grants[1])
 	top.Keys = topology.Keys{"publisher": topology.Keys{"dsn": top.Publisher.GetDSN() + " user=pgfanout"}}
@@ -104,7 +108,7 @@ func TestDocumentedRolesSuffice(t *testing.T) {
 	topology.RequireNoError(t, top.WriteConfig())
 	top.MustRunCommand(t, "check")
 	topology.RequireNoError(t, top.StartDaemons(t.Context()))
-	top.Publisher.MustExec(t, "BEGIN; UPDATE orders SET note = 'paid'; PREPARE TRANSACTION 'payment'")
+	top.Publisher.MustExec(t, "BEGIN; UPDATE orders SET note = 'paid'; UPDATE invoices SET amount = 2; PREPARE TRANSACTION 'payment'")
 	top.Subscribers[0].RequirePreparedGIDs(t, "payment")
 	top.MustRunCommand(t, "resync", "warehouse")
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")

@@ -23,6 +23,9 @@ func (s *Store) RemoveSubscription(ctx context.Context, laterNames []string) err
 		return err
 	}
 	if isLast {
+		if _, err := s.Conn.Exec(ctx, "SELECT pgfanout.drop_confinement_roles()"); err != nil {
+			return err
+		}
 		return subscriberSchema.Remove(ctx, s.Conn)
 	}
 	return pgx.BeginFunc(ctx, s.Conn, func(pgx.Tx) error {

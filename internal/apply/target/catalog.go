@@ -70,10 +70,10 @@ type relationRow struct {
 	HasOwnerPrivileges     bool // the owner has not revoked its own on the table
 	// HasExpressions is false if, apart from defaults, the table has no object in which its owner could name a function.
 	HasExpressions bool
-	// HasAssumableMember reports that SET ROLE accepts a less privileged owner of the table or of a partition.
-	HasAssumableMember bool
-	// CanUseExecutor reports that Role can create an executor, and that the owner can use the sequences of the defaults.
-	CanUseExecutor bool
+	// CanCreateExecutor is also true before the schema pgfanout exists.
+	CanCreateExecutor    bool
+	CanOwnerUseSequences bool // of the defaults
+	HasConfinementGrants bool // a confinement role has privileges on the table
 }
 
 const relationSQL = `
@@ -98,13 +98,12 @@ SELECT c.oid, members, c.relkind = 'p',
       UNION ALL SELECT FROM pg_catalog.pg_statistic_ext WHERE stxrelid = c.oid AND stxexprs IS NOT NULL
       UNION ALL SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND (attgenerated <> ''
         OR atttypid >= 16384 AND (SELECT typtype <> 'b' OR typcategory = 'A' FROM pg_catalog.pg_type WHERE oid = atttypid))),
-  EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY (members) AND NOT pg_catalog.pg_has_role(relowner, current_user, 'USAGE')
-    AND pg_catalog.pg_has_role(session_user, relowner, ` + setRolePrivilegeSQL + `)),
-  CASE WHEN NOT pg_catalog.pg_has_role(c.relowner, current_user, 'USAGE')
-    THEN pg_catalog.has_schema_privilege(pg_catalog.to_regnamespace('pgfanout'), 'CREATE WITH GRANT OPTION') AND (
+  pg_catalog.has_schema_privilege(pg_catalog.to_regnamespace('pgfanout'), 'CREATE WITH GRANT OPTION') IS NOT FALSE,
+  CASE WHEN NOT pg_catalog.pg_has_role(c.relowner, current_user, 'USAGE') THEN (
       SELECT bool_and(pg_catalog.has_sequence_privilege(c.relowner, (SELECT seqrelid FROM pg_catalog.pg_sequence WHERE seqrelid = refobjid), 'USAGE, UPDATE'))
       FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_attrdef'::regclass
-        AND objid = ANY (ARRAY(SELECT oid FROM pg_catalog.pg_attrdef WHERE adrelid = c.oid))) IS NOT FALSE END IS TRUE
+        AND objid = ANY (ARRAY(SELECT oid FROM pg_catalog.pg_attrdef WHERE adrelid = c.oid))) END IS NOT FALSE,
+  pg_catalog.strpos(c.relacl::text, '` + confinementRolePrefix + `') > 0 IS TRUE
 FROM pg_catalog.pg_class c, LATERAL (SELECT ARRAY(` + membersSQL + `) OFFSET 0) tree(members)
 WHERE ` + tableNameSQL + ` AND c.relkind IN ('r', 'p')`
 
@@ -249,7 +248,9 @@ type definition struct {
 	partitionRecordSQL string // "" without undecidedLeaves
 	defaults           []defaultRow
 	ownerCode          []ownerCodeRow
-	executor           executor
+	controllingRoles   []string // see executorrole.go
+	confinementRole    confinementRole
+	executors          map[executorRole]executor
 	database           databaseRow // read only if canQuery
 }
 
@@ -298,10 +299,14 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		}
 		for index, d := range definitions {
 			d.addGuards(names[index])
+			d.addControllingRoles(names[index])
 			d.addPartitionRecordSQL()
 			for _, row := range d.memberFingerprints {
 				d.fingerprint += row.Fingerprint + row.IndirectFingerprint
 			}
+		}
+		if err := loadConfinementRoles(ctx, conn, definitions); err != nil {
+			return err
 		}
 		if err := loadDatabaseRow(ctx, conn, definitions); err != nil {
 			return err
@@ -328,7 +333,7 @@ func loadDatabaseRow(ctx context.Context, conn *pgx.Conn, definitions []*definit
 func Load(ctx context.Context, conn *pgx.Conn, source *schema.Table) (*Table, error) {
 	d, err := readDefinition(ctx, conn, source.Name)
 	if err == nil {
-		err = d.provideExecutor(ctx, conn)
+		err = d.provideWriteExecutors(ctx, conn, source)
 	}
 	if err != nil {
 		return nil, err
@@ -376,7 +381,7 @@ func Prefetch(ctx context.Context, conn *pgx.Conn, sources []*schema.Table) (tab
 		return nil, err
 	}
 	for index, source := range sources {
-		if err := definitions[index].provideExecutor(ctx, conn); err != nil {
+		if err := definitions[index].provideWriteExecutors(ctx, conn, source); err != nil {
 			return nil, err
 		}
 		if table, err := buildTable(source, definitions[index]); err == nil {

@@ -10,14 +10,13 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
 // Code that a less privileged owner controls must not run with the applier's privileges. SET ROLE does not ensure that, because
 // the code can undo it. So the statements on a table of such an owner are planned and executed inside an executor: a
-// SECURITY DEFINER function of the owner, in which the server refuses to change the role. pgfanout.leave_executor then
+// SECURITY DEFINER function, in which the server refuses to change the role (executorrole.go chooses it). pgfanout.leave_executor then
 // checks the state of the session, and the executor fires the deferred triggers before the commit would.
 
 // executor is a row of pgfanout.provide_executor.
@@ -28,35 +27,78 @@ type executor struct {
 	hasCode       bool // see Table
 }
 
-// provideExecutor sets d.executor if a descriptor can need it.
-func (d *definition) provideExecutor(ctx context.Context, conn *pgx.Conn) error {
-	hasFunctions := slices.ContainsFunc(d.ownerCode, func(row ownerCodeRow) bool { return !isUnqualifiedOperator(row) })
-	if !hasFunctions && !d.canUseOwner() || d.relation.UnprivilegedOwner == "" || d.relation.AssumableOwner == "" || len(d.memberFingerprints) == 0 {
-		return nil
+// provideWriteExecutors prepares d for buildTable with source, and with any other descriptor of the table.
+func (d *definition) provideWriteExecutors(ctx context.Context, conn *pgx.Conn, source *schema.Table) error {
+	chosen := d.chooseExecutorRole(d.listWriteCode(source), accessRows)
+	if err := d.revokeUnusedGrants(ctx, conn, chosen); err != nil {
+		return err
 	}
-	return d.executor.load(ctx, conn, d.relation.AssumableOwner, conn.PgConn().TxStatus() == 'I')
+	if err := d.provideExecutor(ctx, conn, chosen); err != nil {
+		return err
+	}
+	// A descriptor with fewer columns evaluates more defaults.
+	return d.provideExecutor(ctx, conn, d.chooseExecutorRole(d.ownerCode, accessRows))
 }
 
-func (e *executor) load(ctx context.Context, conn *pgx.Conn, owner string, mayCreate bool) error {
-	err := conn.QueryRow(ctx, "SELECT *, $1::text::regrole::oid FROM pgfanout.provide_executor($1::text::regrole, $2) WHERE executor_oid > 0",
-		pg.QuoteIdentifier(owner), mayCreate).Scan(&e.oid, &e.name, &e.version, &e.ownerOID)
-	if errors.Is(err, pgx.ErrNoRows) {
-		return &MissingExecutorError{owner: owner}
+// provideExecutor adds the executor of role to d.executors, unless confine will refuse that role.
+func (d *definition) provideExecutor(ctx context.Context, conn *pgx.Conn, role executorRole) error {
+	if _, exists := d.executors[role]; exists || role == roleApplier || !d.isInstalled() {
+		return nil
 	}
-	return ConvertRaisedFailure(err)
+	request := MissingExecutorError{roleName: d.relation.AssumableOwner}
+	if role == roleConfinement {
+		if d.confinementRole.OperatorSQL != "" {
+			return nil
+		}
+		request = MissingExecutorError{roleName: d.confinementRole.Name, creationSQL: d.confinementRole.CreationSQL}
+	}
+	if request.roleName == "" {
+		return nil
+	}
+	provided, err := request.loadExecutor(ctx, conn, conn.PgConn().TxStatus() == 'I')
+	if err == nil && role == roleConfinement {
+		err = changePrivileges(ctx, conn, d.confinementRole.GrantSQL)
+	}
+	if d.executors == nil {
+		d.executors = map[executorRole]executor{}
+	}
+	d.executors[role] = provided
+	return err
 }
+
+// isInstalled is false for a staging table, and if no applier of this release has run on the subscriber.
+func (d *definition) isInstalled() bool { return len(d.guardStatements) > 0 }
 
 // MissingExecutorError is the error of Load inside a transaction. One that creates an executor blocks the creation
 // of any other until it ends, and a prepared one would await its verdict meanwhile.
-type MissingExecutorError struct{ owner string }
+type MissingExecutorError struct {
+	roleName    string
+	creationSQL string // of that role, or empty
+}
 
 func (e *MissingExecutorError) Error() string {
-	return "no function executes statements as role " + e.owner
+	return "no function executes statements as role " + e.roleName
 }
 
 // CreateExecutor removes the cause of the error.
 func (e *MissingExecutorError) CreateExecutor(ctx context.Context, conn *pgx.Conn) error {
-	return new(executor).load(ctx, conn, e.owner, true)
+	_, err := e.loadExecutor(ctx, conn, true)
+	return err
+}
+
+func (e *MissingExecutorError) loadExecutor(ctx context.Context, conn *pgx.Conn, mayCreate bool) (loaded executor, err error) {
+	if e.creationSQL != "" && !mayCreate {
+		return loaded, e
+	}
+	if err = changePrivileges(ctx, conn, e.creationSQL); err != nil {
+		return loaded, err
+	}
+	err = conn.QueryRow(ctx, "SELECT *, $1::text::regrole::oid FROM pgfanout.provide_executor($1::text::regrole, $2) WHERE executor_oid > 0",
+		pg.QuoteIdentifier(e.roleName), mayCreate).Scan(&loaded.oid, &loaded.name, &loaded.version, &loaded.ownerOID)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return loaded, e
+	}
+	return loaded, ConvertRaisedFailure(err)
 }
 
 // formatCall returns a statement that executes the value of the text expression. If hasResult, both return one bigint.
@@ -67,7 +109,7 @@ func (e *executor) formatCall(expression string, hasResult bool) string {
 // formatTriggerFiring returns the statement after which no trigger event is pending.
 func (e *executor) formatTriggerFiring() string { return e.formatCall("NULL", false) }
 
-// IsConfined reports whether the table's statements run as its less privileged owner. The applier's role must then not
+// IsConfined reports whether the table's statements run as a less privileged role. The applier's role must then not
 // read or write it directly, or store values of its column types.
 func (t *Table) IsConfined() bool { return t.executor != nil }
 
@@ -132,26 +174,31 @@ func (t *Table) ConfineBulkStatement(formatStatement func(sources ...string) str
 
 // ConfineWrite is ConfineBulkStatement for a table whose columns may have yet to follow a schema change.
 func ConfineWrite(ctx context.Context, conn *pgx.Conn, name schema.TableName, sql string) (string, error) {
-	t, err := loadOwner(ctx, conn, name, true)
+	t, err := loadOwner(ctx, conn, name, accessRows, true)
 	if t == nil {
 		return sql, err
 	}
 	return t.ConfineBulkStatement(func(...string) string { return sql }), nil
 }
 
-// LoadOwner returns the subscriber's table without its columns, for the confinement of reads and DDL, or nil if it does not exist.
+// LoadOwner returns the subscriber's table without its columns, for the confinement of reads, or nil if it does not exist.
 func LoadOwner(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table, error) {
-	return loadOwner(ctx, conn, name, false)
+	return loadOwner(ctx, conn, name, accessRows, false)
 }
 
-// LoadOwnerForTypes is LoadOwner for a statement that gives columns of the table the types typeNames, which are SQL. It returns nil
+// LoadOwnerForDDL is LoadOwner for statements that need the ownership of the table.
+func LoadOwnerForDDL(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table, error) {
+	return loadOwner(ctx, conn, name, accessDefinition, false)
+}
+
+// LoadOwnerForTypes is LoadOwnerForDDL for a statement that gives columns of the table the types typeNames, which are SQL. It returns nil
 // unless a less privileged role controls code of those types.
 func LoadOwnerForTypes(ctx context.Context, conn *pgx.Conn, table pg.OID, name schema.TableName, typeNames []string) (*Table, error) {
 	code, err := readTypeCode(ctx, conn, table, typeNames)
 	if code = slices.DeleteFunc(code, func(row ownerCodeRow) bool { return row.IsTrusted }); len(code) == 0 || err != nil {
 		return nil, err
 	}
-	return loadOwner(ctx, conn, name, false, code...)
+	return loadOwner(ctx, conn, name, accessDefinition, false, code...)
 }
 
 // FindTypeOwner returns the less privileged role that owns code of typeNames, because of which the table cannot be written, or "".
@@ -172,7 +219,7 @@ func readTypeCode(ctx context.Context, conn *pgx.Conn, table pg.OID, typeNames [
 	return code, err
 }
 
-func loadOwner(ctx context.Context, conn *pgx.Conn, name schema.TableName, evaluatesDefaults bool, addedCode ...ownerCodeRow) (*Table, error) {
+func loadOwner(ctx context.Context, conn *pgx.Conn, name schema.TableName, access tableAccess, evaluatesDefaults bool, addedCode ...ownerCodeRow) (*Table, error) {
 	d, err := readDefinition(ctx, conn, name)
 	if err != nil || d.relation.OID == 0 {
 		return nil, err
@@ -181,7 +228,7 @@ func loadOwner(ctx context.Context, conn *pgx.Conn, name schema.TableName, evalu
 	d.ownerCode = append(d.ownerCode, addedCode...)
 	t := newTableBuilder(&schema.Table{Name: name}, &d.relation)
 	t.definition = d
-	if err := errors.Join(d.provideExecutor(ctx, conn), t.confineToOwner(d.ownerCode)); err != nil {
+	if err := errors.Join(d.provideExecutor(ctx, conn, d.chooseExecutorRole(d.ownerCode, access)), t.confine(d.ownerCode, access)); err != nil {
 		return nil, err
 	}
 	return t.Table, nil
@@ -239,67 +286,4 @@ func (w *Writer) useExecutor(e *executor) {
 	} else if e.hasCode {
 		w.usedExecutors[index] = e
 	}
-}
-
-// maxLiteralRowSize keeps the literals of confineInputs, whose escapes can be nested twice, below the server's limit of 1 GiB.
-const maxLiteralRowSize = 128 << 20
-
-// needsExecutor reports whether the statement for operations runs in the table's executor. One whose guard proves that the
-// table has no expression needs none. Nor does one for a table without code get it if literals would change its values.
-func (w *Writer) needsExecutor(t *Table, operations []Operation) bool {
-	if !t.IsConfined() || t.hasCode {
-		return t.IsConfined()
-	}
-	return (t.hasExpressions || w.omitsGuards) && !slices.ContainsFunc(t.Columns, hasInexactLiterals) &&
-		!slices.ContainsFunc(operations, func(operation Operation) bool { return len(operation.Old)+len(operation.New) > maxLiteralRowSize })
-}
-
-// hasInexactLiterals reports whether the server's output function can change the value of the column's parameter.
-func hasInexactLiterals(column Column) bool {
-	return column.parameterType == datum.XMLOID || column.parameterType == datum.TsqueryOID || column.parameterType == datum.JSONPathOID
-}
-
-// avoidInexactLiterals sends such values as the text of datum.AppendText.
-func (t tableBuilder) avoidInexactLiterals() {
-	for index := range t.Columns {
-		if column := &t.Columns[index]; hasInexactLiterals(*column) {
-			column.isText = true
-			column.parameterType = datum.TextOID
-			t.canCopy = false
-		}
-	}
-}
-
-// confineInputs prepares sql, and returns a statement with the same parameters that runs it in the table's executor.
-// EXECUTE accepts no parameters of its caller, so they become literals.
-func (w *Writer) confineInputs(t *Table, sql string, areArrays bool) string {
-	w.useExecutor(t.executor)
-	var types []pg.OID
-	literals := make([]string, len(w.inputs))
-	for index, input := range w.inputs {
-		typeName := t.getParameterTypeName(input.elementType)
-		if areArrays {
-			typeName += "[]"
-		} else {
-			types = append(types, input.elementType)
-		}
-		literals[index] = fmt.Sprintf("pg_catalog.format('%%L', $%d::%s)", index+1, typeName)
-	}
-	expression := `'EXECUTE "` + w.Conn.Prepare(sql, types...) + `"'`
-	if len(literals) > 0 {
-		expression = "pg_catalog.concat(" + expression + ", '(', pg_catalog.array_to_string(ARRAY[" + strings.Join(literals, ", ") + "], ','), ')')"
-	}
-	return t.executor.formatCall(expression, false)
-}
-
-func (t *Table) getParameterTypeName(oid pg.OID) string {
-	switch oid {
-	case datum.TextOID:
-		return "pg_catalog.text"
-	case datum.ByteaOID:
-		return "pg_catalog.bytea"
-	case datum.Int4OID:
-		return "pg_catalog.int4"
-	}
-	return t.Columns[slices.IndexFunc(t.Columns, func(column Column) bool { return column.parameterType == oid })].baseType
 }

@@ -40,7 +40,8 @@ func (w *Writer) WriteFill(t *Table, index int, value entry.Value) (err error) {
 	}
 	sql := fmt.Sprintf("UPDATE %s t SET %s = %s WHERE NOT (%s)", t.name, column.name, parameter, column.compareText(parameter))
 	if t.IsConfined() {
-		sql = w.confineInputs(t, sql, false)
+		w.queueConfinedInputs(t, sql, 1)
+		return nil
 	}
 	return w.queueInContext(t.getCodeContext(Update), func() error {
 		w.queueInputs(sql, 1)

@@ -85,15 +85,15 @@ func (w *Writer) guardSeparately(t *Table) {
 	}
 }
 
-// locksPartitions reports whether a statement for operations needs guardPartition.
-func (w *Writer) locksPartitions(t *Table, operations []Operation) bool {
-	return t.IsPartitioned() && t.definition.relation.HasAssumableMember && !w.needsExecutor(t, operations)
-}
-
-// guardPartition precedes a statement that would lock a partition only when it routes a row there, after the guard.
-func (w *Writer) guardPartition(t *Table, written *partition) {
-	w.Conn.Queue("LOCK TABLE " + written.getScanName() + " IN ROW EXCLUSIVE MODE")
+// guardTruncation precedes a TRUNCATE that runs outside the table's executor. The lock excludes a new trigger on any partition.
+func (w *Writer) guardTruncation(t *Table) {
+	if !t.IsConfined() {
+		w.guardSeparately(t)
+		return
+	}
+	w.Conn.Queue("LOCK TABLE " + t.name + " IN ACCESS EXCLUSIVE MODE")
 	w.queueGuard(t)
+	w.deferGuard(t)
 }
 
 // OmitGuards lasts until FinishTransaction. It is for a transaction whose own DDL would fail them.

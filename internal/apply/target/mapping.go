@@ -2,8 +2,12 @@ package target
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // userDependencySQL tests whether a column, default or constraint of the table $1 uses a function, operator or type to which
@@ -12,9 +16,14 @@ const userDependencySQL = `SELECT EXISTS (SELECT FROM (SELECT 'pg_catalog.pg_cla
 		UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_attrdef WHERE adrelid = $1 UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_constraint WHERE conrelid = $1
 		UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_statistic_ext WHERE stxrelid = $1) objects (class, id) WHERE pgfanout.has_user_dependency(class, id))`
 
+// isCastFromText reports whether a write converts text to a type whose owner can create a cast for that.
+func isCastFromText(column Column) bool {
+	return column.isText && column.columnType.OID >= pg.FirstNormalOID && column.columnType.Kind != schema.KindBase
+}
+
 // HasOwnerCode reports whether writing the table, or one with the same definition, can come to run code of an ordinary role.
 func (t CopyGenerator) HasOwnerCode(ctx context.Context, conn *pgx.Conn) (hasCode bool, err error) {
-	if t.hasCode || len(t.definition.ownerCode) > 0 {
+	if t.hasCode || len(t.definition.ownerCode) > 0 || slices.ContainsFunc(t.Columns, isCastFromText) {
 		return true, nil
 	}
 	err = conn.QueryRow(ctx, userDependencySQL, t.OID).Scan(&hasCode)

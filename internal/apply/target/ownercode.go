@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
 )
 
 // ownerCodeSQL finds the functions that a write of the table can call, also through its partitions, ancestors and types,
@@ -26,7 +27,10 @@ const ownerCodeSQL = codeSearchStartSQL + `
     UNION ALL SELECT NULL, false, conbin::text FROM pg_catalog.pg_constraint WHERE conrelid = member
     UNION ALL SELECT NULL, false, pg_catalog.concat(indexprs, indpred) FROM pg_catalog.pg_index WHERE indrelid = member
     UNION ALL SELECT NULL, false, partexprs::text FROM pg_catalog.pg_partitioned_table WHERE partrelid = member
-    UNION ALL SELECT NULL, false, stxexprs::text FROM pg_catalog.pg_statistic_ext WHERE stxrelid = member AND is_member) own(default_column, is_column_type, tree)` + codeSearchEndSQL
+    UNION ALL SELECT NULL, false, stxexprs::text FROM pg_catalog.pg_statistic_ext WHERE stxrelid = member AND is_member) own(default_column, is_column_type, tree)` + codeSearchEndSQL + `
+UNION ALL SELECT '', 0, '', '` + kindControllingRole + `', pg_catalog.pg_get_userbyid(owner)::text, false FROM (SELECT owner FROM expression
+  UNION SELECT relowner FROM pg_catalog.pg_class WHERE oid = ANY ($2 || ARRAY(SELECT relid::oid FROM pg_catalog.pg_partition_ancestors($1)))) owners
+WHERE NOT pg_catalog.pg_has_role(owner, current_user, 'USAGE')`
 
 // typeCodeSQL is ownerCodeSQL for new columns of the table $1, whose types $2 are given as SQL.
 const typeCodeSQL = codeSearchStartSQL + `
@@ -64,6 +68,9 @@ UNION ALL SELECT '', 0, '', '` + kindUnqualifiedOperator + `', '', true WHERE EX
 // an operator that is not built in. The text of such an expression cannot qualify it, and so depends on search_path.
 const kindUnqualifiedOperator = "operator"
 
+// kindControllingRole marks the rows of ownerCodeSQL whose OtherOwner is a controlling role of the table, whether or not that has code.
+const kindControllingRole = "role"
+
 type ownerCodeRow struct {
 	DefaultColumn string // whose default calls the function, or empty
 	FunctionOID   pg.OID
@@ -77,41 +84,9 @@ type ownerCodeRow struct {
 
 func isUnqualifiedOperator(row ownerCodeRow) bool { return row.ObjectKind == kindUnqualifiedOperator }
 
-// listOwnerCode returns the functions that the table's writes can call.
-func (t tableBuilder) listOwnerCode() []ownerCodeRow {
-	return slices.DeleteFunc(slices.Clone(t.definition.ownerCode), func(row ownerCodeRow) bool { return t.Source.FindColumn(row.DefaultColumn) >= 0 })
-}
-
-// canUseOwner reports whether the table has a less privileged owner, as whom all of its statements can run.
-func (d *definition) canUseOwner() bool {
-	r := &d.relation
-	return r.UnprivilegedOwner != "" && r.AssumableOwner != "" && r.IsWritableByOwner && !r.HasRowSecurityForOwner && r.CanCreateInSchema && r.CanUseExecutor &&
-		len(d.memberFingerprints) > 0 && !slices.ContainsFunc(d.columns, func(row columnRow) bool { return !row.CanOwnerNameType })
-}
-
-// confineToOwner gives the table an executor if canUseOwner. Otherwise only code makes one necessary.
-func (t tableBuilder) confineToOwner(code []ownerCodeRow) error {
-	d := t.definition
-	relation := &d.relation
-	t.hasCode = t.hasCode || len(code) > 0
-	code = slices.DeleteFunc(slices.Clone(code), isUnqualifiedOperator)
-	if err := t.refuseOtherOwners(code); err != nil || relation.UnprivilegedOwner == "" || len(code) == 0 && !d.canUseOwner() {
-		return err
-	}
-	if relation.AssumableOwner == "" {
-		return failure.New(failure.CodeSubscriberPrivilege, "writing it calls the function %s, which must run as the table's owner %s, but the subscriber's role cannot SET ROLE to that",
-			code[0].FunctionName, relation.UnprivilegedOwner).WithTable(t.Source.Name).
-			WithRepairSQL("GRANT " + pg.QuoteIdentifier(relation.UnprivilegedOwner) + " TO " + pg.QuoteIdentifier(relation.Role))
-	}
-	t.executor = new(d.executor)
-	t.executor.hasCode = t.hasCode
-	if t.hasCode {
-		t.avoidInexactLiterals()
-	}
-	if len(code) > 0 {
-		t.preventMerging()
-	}
-	return t.chooseRole(d)
+// listWriteCode returns the functions that a write of the columns of source can call.
+func (d *definition) listWriteCode(source *schema.Table) []ownerCodeRow {
+	return slices.DeleteFunc(slices.Clone(d.ownerCode), func(row ownerCodeRow) bool { return source.FindColumn(row.DefaultColumn) >= 0 })
 }
 
 // partitionTransferBlock gives the role %[1]s the table %[2]s, and the other partitions of its root that have the same owner. If the

@@ -112,6 +112,9 @@ func (t tableBuilder) addPartitions(rows []partitionRow) {
 			t.Columns[column].isPartitionKey = t.Columns[column].columnType.hasEquality()
 		}
 		isWritable := row.IsWritable && (t.ownerRole == "" || row.IsWritableByOwner)
+		if t.executorRole == roleConfinement {
+			isWritable = row.IsWritable && t.definition.confinementRole.CanWritePartitions
+		}
 		if index == 0 {
 			t.root = added
 		} else if parent := partitions[row.ParentOID]; parent.column >= 0 && (!isWritable || !parent.addChild(added, &t.Columns[parent.column], row.Bound)) {

@@ -135,7 +135,7 @@ func TranslateError(serverError *pgconn.PgError) {
 // AddRemedy returns err, the error of a statement on the table, or a failure with the SQL that repairs its cause.
 func (t *Table) AddRemedy(err error) error {
 	if raised, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && t.IsConfined() && raised.Code == sqlconn.CodeInsufficientPrivilege {
-		return failure.New(failure.CodeSubscriberPrivilege, "it is written as its owner %s, with the error: %s", t.ownerRole, raised.Message).WithTable(t.Source.Name)
+		return t.newExecutorPrivilegeError(raised.Message)
 	}
 	raised, isServerError := errors.AsType[*pgconn.PgError](err)
 	if !isServerError || raised.Message != causeIdentityChange && raised.Message != causeNoAssignment {

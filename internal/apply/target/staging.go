@@ -98,7 +98,7 @@ func (t *Table) IsSwappable(ctx context.Context, conn *pgx.Conn) (isSwappable bo
 	for index := range t.Columns {
 		publishedNumbers[index] = t.Columns[index].Number
 	}
-	err = conn.QueryRow(ctx, `SELECT pgfanout.is_swappable($1) AND NOT EXISTS (SELECT FROM `+t.name+`)
+	err = conn.QueryRow(ctx, `SELECT pgfanout.is_swappable($1) AND NOT `+t.ConfineCondition("EXISTS (SELECT FROM "+t.name+")")+`
 		AND NOT EXISTS (SELECT FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = $1 AND adnum <> ALL ($2)
 			AND attgenerated = '' AND adbin NOT LIKE '{CONST%' AND pg_get_expr(adbin, adrelid) NOT LIKE 'nextval(%')`, t.OID, publishedNumbers).Scan(&isSwappable)
 	return isSwappable, err

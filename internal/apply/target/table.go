@@ -72,7 +72,8 @@ type Table struct {
 	hasExpressions       bool      // relationRow.HasExpressions, or an unpublished column has a default
 	refusesMerge         bool      // because of a rule or a statement trigger
 	executor             *executor // nil unless IsConfined
-	ownerRole            string    // as SQL, if IsolatedKinds run as another role than the connection's
+	executorRole         executorRole
+	ownerRole            string // as SQL, if IsolatedKinds run as another role than the connection's
 }
 
 // UniqueKey is a unique index on published columns.

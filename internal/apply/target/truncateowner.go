@@ -13,9 +13,9 @@ import (
 func (w *Writer) queueTruncate(tables []*Table) {
 	executors := map[string]*executor{}
 	for _, table := range tables {
-		w.guardSeparately(table)
+		w.guardTruncation(table)
 		w.Changes.recordStatement(table.OID, Truncate)
-		if table.IsConfined() && table.triggerKinds&Truncate != 0 {
+		if table.executorRole == roleOwner && table.triggerKinds&Truncate != 0 {
 			executors[table.definition.relation.AssumableOwner] = table.executor
 		}
 	}

@@ -89,8 +89,7 @@ func (w *Writer) Write(t *Table, operations []Operation, isRowByRow bool) error 
 		w.setPlannerMode(plannerLookup)
 		w.Conn.Queue(t.buildTableDuplicateSearch())
 		return nil
-	case t.root.column >= 0 && !isRowByRow && (first.Kind == Insert && w.locksPartitions(t, operations) ||
-		slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind&(Update|Delete) != 0 })):
+	case t.root.column >= 0 && !isRowByRow && slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind&(Update|Delete) != 0 }):
 		return w.writePartitions(t, operations)
 	default:
 		return w.writeRelation(t, shape{partition: t.root, isRowByRow: isRowByRow}, operations)
@@ -177,10 +176,8 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	if s.isRowByRow && t.IsPartitioned() && !operations[0].IsPrepared && !w.omitsGuards && !w.unguardedTables[t] {
 		w.Conn.Queue("LOCK TABLE ONLY " + t.name + " IN SHARE UPDATE EXCLUSIVE MODE")
 	}
-	s.isConfined = w.needsExecutor(t, operations)
-	if w.locksPartitions(t, operations) && s.kinds.IsChange() {
-		w.guardPartition(t, s.partition)
-	} else if t.IsPartitioned() {
+	s.isConfined = w.needsExecutor(t)
+	if t.IsPartitioned() {
 		w.guardSeparately(t)
 	}
 	if w.needsLock(t, &s) {
@@ -279,9 +276,10 @@ func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error
 	}
 	sql := t.getStatement(s, w.addPlanSize)
 	if s.isConfined {
-		sql = w.confineInputs(t, sql, len(operations) > 1)
+		w.queueConfinedInputs(t, sql, len(operations))
+	} else {
+		w.queueInputs(sql, len(operations))
 	}
-	w.queueInputs(sql, len(operations))
 	if s.isConfined && s.kinds&(CountKey|VerifyUnique) != 0 {
 		w.Conn.Queue("SELECT pgfanout.claim_collected_keys()")
 	}

@@ -75,6 +75,10 @@ func (c *checker) checkReadAccess(ctx context.Context, target *publication.Table
 			return err
 		})
 	}
+	if err == nil {
+		err = c.checkComparisonGrants(ctx, c.publisher.Conn, "publisher", target.Table.OID)
+	}
+	err = c.addMissingGrants(SeverityError, "a copy will stop", "publisher", err)
 	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure {
 		c.addEncodedFinding(SeverityError, cause.Describe("NAME"), "")
 		return nil
@@ -137,10 +141,13 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 	for index, reason := range reasons {
 		if reason != nil {
 			c.addEncodedFinding(SeverityError, failure.DescribeError(reason, s.Name), "")
-		} else if progress.Generation == 0 {
-			if err := c.checkEmptiness(ctx, conn, existing[index].Name); err != nil {
-				return err
-			}
+			continue
+		}
+		if err = c.checkSubscriberComparison(ctx, conn, existing[index].Name); err == nil && progress.Generation == 0 {
+			err = c.checkEmptiness(ctx, conn, existing[index].Name)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

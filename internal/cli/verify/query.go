@@ -142,7 +142,10 @@ func (c *comparison) readSubscriberTable(ctx context.Context) error {
 		return fmt.Errorf("subscriber: %w", err)
 	}
 	if c.subscriberSide.confinement, err = publisher.ChooseConfinement(ctx, c.subscriber, oid); err != nil {
-		return errors.New(strings.ReplaceAll(err.Error(), "on the publisher", "on the subscriber"))
+		if refusal, isRefused := errors.AsType[*publisher.MissingGrantsError](err); isRefused {
+			return errors.New(refusal.Describe("subscriber"))
+		}
+		return err
 	}
 	if c.ReportsKeptRows {
 		return nil
@@ -308,8 +311,9 @@ func (s *side) hashValues(ctx context.Context, rows [][]*string, visit func(row)
 	return nil
 }
 
-// buildValueList returns a subquery that has the given columns, from the texts of one or more rows. It uses
-// literals, because a cast from text could call a function of the type's owner.
+// buildValueList returns a subquery that has the given columns, from the texts of one or more rows. A literal of a
+// user-defined type would run the constraints of its domains when the query is parsed, outside its confinement. It is cast from
+// varchar instead, because a type often has a cast from text with another meaning.
 func buildValueList(columns []published.Column, rows [][]*string) string {
 	var names, tuples []string
 	for _, column := range columns {
@@ -321,6 +325,9 @@ func buildValueList(columns []published.Column, rows [][]*string) string {
 			literal := "NULL"
 			if value != nil {
 				literal = pg.QuoteLiteral(*value)
+			}
+			if !columns[index].IsBuiltIn {
+				literal += "::varchar"
 			}
 			literals = append(literals, literal+"::"+columns[index].BaseType)
 		}

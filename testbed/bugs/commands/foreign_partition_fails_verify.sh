@@ -11,7 +11,7 @@
 start_servers
 query_publisher "CREATE TABLE event (id int) PARTITION BY LIST (id); CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1); INSERT INTO event VALUES (1);
   CREATE PUBLICATION p FOR TABLE event WITH (publish_via_partition_root);
-  CREATE ROLE pgfanout LOGIN REPLICATION; CREATE SCHEMA pgfanout AUTHORIZATION pgfanout; GRANT pg_read_all_data TO pgfanout"
+  CREATE ROLE pgfanout LOGIN REPLICATION; CREATE SCHEMA pgfanout AUTHORIZATION pgfanout; GRANT pg_read_all_data TO pgfanout; CREATE ROLE pgfanout_confined ROLE pgfanout"
 [ "${VARIANT:-}" != filter ] || query_publisher "ALTER TABLE event ADD secret text; CREATE TABLE event_2 (secret text, id int NOT NULL);
   ALTER TABLE event ATTACH PARTITION event_2 FOR VALUES IN (2); INSERT INTO event VALUES (2);
   ALTER TABLE event REPLICA IDENTITY FULL; ALTER TABLE event_1 REPLICA IDENTITY FULL; ALTER TABLE event_2 REPLICA IDENTITY FULL;

@@ -4,7 +4,7 @@
 #   function, while a copy waits for the table's lock. pg_read_all_stats only makes that timing deterministic.
 #   In VARIANT=type the role is a member of pgfanout_confined, and the owner has revoked USAGE on a column's type, which a view of it requires.
 #   VARIANT=verify is the same while `verify` waits for the lock.
-# Expected: the function does not run as the relay's role. In the control, that role is a member of pgfanout_confined, as in the present manual.
+# Expected: the function does not run as the relay's role, neither before nor after the grant that a refusal prints. In the control, that role is a member of pgfanout_confined, as in the present manual.
 # Actual: it runs as the relay's role.
 # Cause: internal/publisher/confinement.go cannot confine the query, and looks for such functions before the server plans it.
 . "$(dirname "$0")/../lib.sh"
@@ -36,8 +36,13 @@ run_as_role app "$PUBLISHER_PORT" "DO \$\$ DECLARE waiting_query text; BEGIN LOO
   END LOOP; CREATE INDEX marked ON app.t (id) WHERE id > app.mark(0); END \$\$" &
 wait_until 10 has_result "$PUBLISHER_PORT" "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app' AND wait_event = 'PgSleep'" 1 || fail_setup "the owner's lock"
 # FOR TABLES IN SCHEMA takes no lock on the table.
-if [ "${VARIANT:-}" = verify ]; then "$PGFANOUT" verify s; else set_up_publisher "ALTER PUBLICATION p ADD TABLES IN SCHEMA app"; fi
-wait_until 30 has_result "$PUBLISHER_PORT" "SELECT to_regclass('app.marked')" app.marked || fail_setup "the copy did not wait for its lock"
+[ "${VARIANT:-}" = verify ] || set_up_publisher "ALTER PUBLICATION p ADD TABLES IN SCHEMA app"
+# has_waited_for_index runs the remedy of a refusal.
+has_waited_for_index() {
+  if [ "${VARIANT:-}" = verify ]; then "$PGFANOUT" verify s 2>&1; else get_status_field error; fi | sed -n 's/.*on the publisher, run: //p' | query_publisher
+  has_result "$PUBLISHER_PORT" "SELECT to_regclass('app.marked')" app.marked
+}
+wait_until 30 has_waited_for_index || fail_setup "the copy did not wait for its lock"
 wait_until_current_or_stopped
 expect_no_marker publisher pgfanout "the owner's index function"
 exit_with_result

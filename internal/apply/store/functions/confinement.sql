@@ -1,5 +1,10 @@
 -- These functions confine the code of a table's owner to that role; see target/confinement.go.
 
+-- See target/confinementrole.go.
+CREATE OR REPLACE FUNCTION pgfanout.is_confinement_role(role_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT pg_catalog.starts_with(pg_catalog.pg_get_userbyid(role_oid), 'pgfanout_confined_')
+$$;
+
 -- Returns a function that executes statements as the role, or NULL. The role cannot name it, and so cannot alter it.
 CREATE OR REPLACE FUNCTION pgfanout.provide_executor(owner_oid regrole, may_create boolean, OUT executor_oid oid, OUT executor_name text, OUT executor_version text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -28,6 +33,8 @@ DECLARE
             END IF;
             RETURN result;
         END $body$, pg_get_userbyid(owner_oid), session_user);
+    -- A policy must not hide rows from the triggers that a confinement role runs in place of a more privileged one.
+    row_security constant text := CASE WHEN pgfanout.is_confinement_role(owner_oid) THEN 'off' ELSE 'on' END;
     applier constant name := current_user;
     previous_role constant text := current_setting('role');
     replication_role constant text := current_setting('session_replication_role');
@@ -35,7 +42,7 @@ BEGIN
     FOR iteration IN 1..3 LOOP
         SELECT oid, format('pgfanout.%I', proname), xmin INTO executor_oid, executor_name, executor_version FROM pg_proc
         WHERE proname LIKE 'execute\_as\_owner\_%' AND pronamespace = 'pgfanout'::regnamespace AND proowner = owner_oid AND prosecdef AND provolatile = 'v'
-            AND prosrc = body AND proconfig = '{row_security=on}' AND has_function_privilege(oid, 'EXECUTE');
+            AND prosrc = body AND proconfig = ARRAY['row_security=' || row_security] AND has_function_privilege(oid, 'EXECUTE');
         EXIT WHEN FOUND OR NOT may_create;
         -- Two concurrent GRANTs would fail. The second iteration finds the function of the previous lock holder.
         CONTINUE WHEN pg_advisory_xact_lock('pgfanout'::regnamespace::int, 0) IS NOT NULL AND iteration = 1;
@@ -44,22 +51,23 @@ BEGIN
         executor_name := 'pgfanout.execute_as_owner_' || replace(gen_random_uuid()::text, '-', '');
         SET LOCAL session_replication_role = replica; -- for event triggers
         EXECUTE format('GRANT %6$s ON SCHEMA pgfanout TO %1$s; SET LOCAL ROLE %1$s;
-            CREATE FUNCTION %2$s(statement text, has_result boolean) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET row_security = on AS %3$L;
+            CREATE FUNCTION %2$s(statement text, has_result boolean) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET row_security = %7$s AS %3$L;
             REVOKE ALL ON FUNCTION %2$s FROM PUBLIC; GRANT EXECUTE ON FUNCTION %2$s TO %4$I; SET LOCAL ROLE %5$L;
             REVOKE %6$s ON SCHEMA pgfanout FROM %1$s', owner_oid, executor_name, body, applier, previous_role,
-            CASE WHEN has_schema_privilege(owner_oid, 'pgfanout', 'USAGE') THEN 'CREATE' ELSE 'USAGE, CREATE' END);
+            CASE WHEN has_schema_privilege(owner_oid, 'pgfanout', 'USAGE') THEN 'CREATE' ELSE 'USAGE, CREATE' END, row_security);
         PERFORM set_config('session_replication_role', replication_role, true);
     END LOOP;
 END $$;
 
 -- Drops the executors of the roles that own nothing else in the database, since they would prevent DROP ROLE.
+-- A confinement role owns nothing else, and is dropped with the schema.
 CREATE OR REPLACE FUNCTION pgfanout.drop_unused_executors() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
 DECLARE
     executor regprocedure;
 BEGIN
     FOR executor IN WITH executors AS MATERIALIZED (SELECT oid, proowner FROM pg_proc WHERE proname LIKE 'execute\_as\_owner\_%' AND pronamespace = 'pgfanout'::regnamespace)
         -- pg_shdepend omits the predefined roles.
-        SELECT oid FROM executors WHERE proowner >= 16384 AND NOT EXISTS (SELECT FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND refobjid = proowner
+        SELECT oid FROM executors WHERE proowner >= 16384 AND NOT pgfanout.is_confinement_role(proowner) AND NOT EXISTS (SELECT FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND refobjid = proowner
             AND deptype = 'o' AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
             AND (classid <> 'pg_proc'::regclass OR objid NOT IN (SELECT oid FROM executors)) OFFSET 0)
     LOOP
@@ -69,6 +77,22 @@ BEGIN
     END LOOP;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR lock_not_available OR dependent_objects_still_exist THEN
     -- It belongs to another applier's role, or that applier has just dropped it.
+END $$;
+
+-- Removes the privileges and executors of the confinement roles, and each such role that no other database uses. Only a superuser can.
+CREATE OR REPLACE FUNCTION pgfanout.drop_confinement_roles() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    dropped regrole;
+BEGIN
+    FOR dropped IN SELECT DISTINCT proowner FROM pg_proc WHERE pronamespace = 'pgfanout'::regnamespace AND pgfanout.is_confinement_role(proowner)
+        AND current_setting('is_superuser')::boolean
+    LOOP
+        EXECUTE format('DROP OWNED BY %s', dropped);
+        BEGIN
+            EXECUTE format('DROP ROLE %s', dropped);
+        EXCEPTION WHEN dependent_objects_still_exist THEN
+        END;
+    END LOOP;
 END $$;
 
 -- Gives the transaction the search_path of any other session of the role, on which the subscriber's own functions can depend.
@@ -169,15 +193,24 @@ BEGIN
 EXCEPTION WHEN raise_exception THEN
 END $$;
 
+-- Precedes the search for code in a table that the applier's role reads itself. The query would otherwise wait for DDL that the search has missed.
+CREATE OR REPLACE FUNCTION pgfanout.lock_definition(locked regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF (SELECT relkind IN ('r', 'p') AND NOT pg_has_role(relowner, current_user, 'USAGE') FROM pg_class WHERE oid = locked) THEN
+        EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', locked);
+    END IF;
+END $$;
+
 -- Runs a query of a table that returns one bigint. Planning it can call functions of the table's owner, so it returns NULL if
--- the table has such expressions, and the owner is less privileged and has no executor.
+-- the table has such expressions, and neither a confinement role of the table nor its less privileged owner has an executor.
 CREATE OR REPLACE FUNCTION pgfanout.query_as_owner(table_oid oid, query text, OUT result bigint) LANGUAGE plpgsql AS $$
 DECLARE
     owner_oid constant oid := (SELECT relowner FROM pg_class WHERE oid = table_oid);
     executor record;
 BEGIN
     IF NOT pg_has_role(owner_oid, current_user, 'USAGE') THEN
-        executor := pgfanout.provide_executor(owner_oid, false);
+        executor := pgfanout.provide_executor(coalesce((SELECT min(grantee) FROM aclexplode((SELECT relacl FROM pg_class WHERE oid = table_oid))
+            WHERE grantee <> 0 AND pgfanout.is_confinement_role(grantee)), owner_oid), false);
         IF executor.executor_oid IS NOT NULL THEN
             query := format('SELECT pgfanout.leave_executor(pgfanout.enter_executor(%L, %L, true), %s(%L, true))',
                 executor.executor_oid, executor.executor_version, executor.executor_name, 'SET LOCAL row_security = off; ' || query);
@@ -185,6 +218,7 @@ BEGIN
             RETURN;
         END IF;
     END IF;
+    PERFORM pgfanout.lock_definition(table_oid);
     -- The planner evaluates and inlines the functions of indexes and statistics. One that is built in or written in C is harmless.
     IF EXISTS (SELECT FROM (SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = table_oid
             UNION ALL SELECT stxexprs::text FROM pg_statistic_ext WHERE stxrelid = table_oid) expressions (tree), regexp_matches(tree, 'funcid (\d{5,})', 'g') called

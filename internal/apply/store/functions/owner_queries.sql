@@ -26,6 +26,7 @@ BEGIN
     EXCEPTION WHEN insufficient_privilege THEN
         IF pgfanout.has_planned_code(queried) THEN RAISE; END IF;
     END;
+    PERFORM pgfanout.lock_definition(queried) WHERE result IS NULL;
     IF result IS NULL AND NOT pgfanout.has_planned_code(queried) THEN
         EXECUTE query INTO result;
     END IF;
