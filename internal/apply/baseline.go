@@ -10,8 +10,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/linkcheck"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
@@ -26,11 +28,14 @@ import (
 // minBaselineRetryDelay doubles with each attempt, so that an entry of any size completes between two of them.
 const minBaselineRetryDelay = time.Second
 
-func readBaseline(ctx context.Context, client *protocol.Client, subscriptionName string, state *order.State, selectsColumns bool) (changes []schema.TableChange, _ error) {
+func readBaseline(ctx context.Context, client *protocol.Client, subscriptionName string, state *order.State, selectsColumns bool) ([]schema.TableChange, error) {
+	return readBaselinePages(ctx, client, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: subscriptionName}, LSN: state.Position.LSN, SelectsColumns: selectsColumns})
+}
+
+func readBaselinePages(ctx context.Context, client *protocol.Client, request protocol.TargetsRequest) (changes []schema.TableChange, _ error) {
 	for {
-		message, err := client.DescribeBaseline(ctx, protocol.TargetsRequest{
-			SlotRequest: protocol.SlotRequest{Subscription: subscriptionName}, LSN: state.Position.LSN, SelectsColumns: selectsColumns, Offset: len(changes),
-		})
+		request.Offset = len(changes)
+		message, err := client.DescribeBaseline(ctx, request)
 		if err != nil {
 			return nil, err
 		}
@@ -46,14 +51,30 @@ func isAwaitingCopy(state *order.State, name schema.TableName) bool {
 	return slices.ContainsFunc(state.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name })
 }
 
-// applyBaseline precedes the session's first entry. Types and inheritance are complete once the store has the record of its publisher.
+// applyBaseline precedes the session's first entry.
 func (s *session) applyBaseline(info *protocol.StreamInfo, state *order.State) error {
-	if state.Generation == 0 {
-		return nil
+	isUnchecked, err := s.control.store.IsInheritanceUnchecked(s.group.ctx)
+	s.progress.isInheritanceUnchecked.Store(isUnchecked || err != nil)
+	if err == nil && state.Generation != 0 {
+		err = s.recordBaselineColumns(state)
 	}
-	if err := s.recordBaselineColumns(state); err != nil || s.subscription.GetSchemaChanges() == config.SchemaChangesNone {
+	if err == nil && state.Generation != 0 && s.subscription.GetSchemaChanges() != config.SchemaChangesNone {
+		err = s.applyBaselineDefinitions(info, state)
+	}
+	if errors.Is(err, errBaselineDeferred) {
+		s.progress.isInheritanceUnchecked.Store(false) // a transaction can stay in doubt indefinitely
+		return nil
+	} else if err != nil || !isUnchecked {
 		return err
 	}
+	return s.checkInheritance(state)
+}
+
+// errBaselineDeferred reports that the session may stream, and will restart for another attempt.
+var errBaselineDeferred = errors.New("the baseline is deferred")
+
+// applyBaselineDefinitions has nothing to do once the store has the record of its publisher.
+func (s *session) applyBaselineDefinitions(info *protocol.StreamInfo, state *order.State) error {
 	ctx := s.group.ctx
 	if isRecorded, err := s.control.store.HasPublisher(ctx); isRecorded || err != nil {
 		return err
@@ -92,9 +113,55 @@ func (s *session) applyBaseline(info *protocol.StreamInfo, state *order.State) e
 			s.baselineRetryDelay = delay
 			return order.NewBoundedRestart("a table of an earlier release lacks its inheritance parent")
 		})
-		return nil
+		return errBaselineDeferred
 	}
 	return err
+}
+
+// linkPollInterval separates the requests for the links of a slice whose change log has lacked them.
+const linkPollInterval = 500 * time.Millisecond
+
+// checkInheritance compares the links at the position. If those are unknown, or a copy is about to change the tables, the
+// session streams, and restarts when it can compare them.
+func (s *session) checkInheritance(state *order.State) error {
+	ctx := s.group.ctx
+	if !state.NeedsCopy() {
+		targets, isKnown, err := s.readLinks(state.Position.LSN)
+		var differences []linkcheck.Difference
+		if err == nil {
+			differences, err = linkcheck.ListDifferences(ctx, s.control.store, s.subscription, targets)
+		}
+		switch {
+		case err != nil:
+			return err
+		case isKnown && len(differences) > 0:
+			return linkcheck.NewError(s.subscription.Name, differences)
+		case isKnown:
+			s.progress.isInheritanceUnchecked.Store(false)
+			return s.control.store.MarkInheritanceChecked(ctx)
+		}
+	}
+	s.group.startTask(func() error {
+		for {
+			if err := task.Sleep(ctx, linkPollInterval); err != nil {
+				return err
+			}
+			if mark, _ := s.progress.getApplied(); !mark.hasPendingCopy && mark.lsn != 0 {
+				if _, isKnown, _ := s.readLinks(mark.lsn); isKnown { // the stream detects a failure of the relay
+					return order.NewRestart("the inheritance of an earlier release can now be compared")
+				}
+			}
+		}
+	})
+	return nil
+}
+
+// readLinks returns the inheritance of the slice at lsn. The change log of release 0.2.0 has none, until one entry announces all definitions.
+func (s *session) readLinks(lsn pg.LSN) (targets []schema.TableChange, isKnown bool, err error) {
+	targets, err = readBaselinePages(s.group.ctx, s.relay.getClient(), protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: s.subscription.Name}, LSN: lsn, SelectsLinks: true})
+	targetCount := len(targets)
+	targets = slices.DeleteFunc(targets, func(target schema.TableChange) bool { return target.After.Definition == nil })
+	return targets, err == nil && (len(targets) > 0 || targetCount == 0), err
 }
 
 // addBaselineLinks commits each missing link of a table separately.

@@ -58,7 +58,7 @@ func (p *statusTracker) getReport() protocol.Report {
 	default:
 		report.Error = p.longStatement
 	}
-	if p.missingRows != nil {
+	if p.missingRows != nil || p.isInheritanceUnchecked.Load() {
 		report.Check.HasPendingCopy = true
 	}
 	if p.applied.NeedsCopy() {

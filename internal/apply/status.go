@@ -45,6 +45,8 @@ type statusTracker struct {
 	savedRowCount atomic.Int64
 	// hasManyStagingTables extends a copy until they are dropped, which slows the writers as long as it lasts.
 	hasManyStagingTables atomic.Bool
+	// isInheritanceUnchecked keeps a wait from succeeding before session.checkInheritance has.
+	isInheritanceUnchecked atomic.Bool
 	// isRelayStalled reports that the relay of the last receipt receives no WAL.
 	isRelayStalled  atomic.Bool
 	settingsApplied chan struct{} // signals a complete record

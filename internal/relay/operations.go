@@ -89,6 +89,9 @@ func (o operation) describeBaseline(ctx context.Context, request protocol.Target
 	if request.SelectsColumns {
 		return stream.DescribeColumns(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN, request.Offset)
 	}
+	if request.SelectsLinks {
+		return stream.DescribeLinks(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN, request.Offset)
+	}
 	return stream.DescribeBaseline(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN, request.Offset)
 }
 

@@ -38,8 +38,7 @@ prepared (`upgrade/upgrade_omits_inheritance_change`).
 
 **Cost.** A verdict that links or separates tables reads the schema at its PREPARE.
 
-**Open.** The backlog. Release 0.2.0 logs nothing for `NO INHERIT`, so the result equals a hierarchy that the subscriber's owner has built from independent tables.
-Removing the link, or reporting it in `verify`, would be wrong for that subscriber.
+The backlog, and the child that 0.3.0 has created, are [compared once at the upgrade](../decisions/incomplete-ddl-history.md#inheritance).
 
 ## A parent with its own identity column
 

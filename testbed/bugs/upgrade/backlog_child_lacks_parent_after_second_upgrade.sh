@@ -19,11 +19,5 @@ is_control || { upgrade_release "${PGFANOUT_0_3_0:?}"; query_publisher "UPDATE o
 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM pg_inherits" 0 || fail_setup "the child has its parent before the last upgrade"
 upgrade_release "$current_binary"
 query_publisher "INSERT INTO orders_2 VALUES (3)" || fail_setup INSERT
-exit_if_blocked
-query="SELECT array_agg(id ORDER BY id) FROM orders"
-if ! wait_until 5 has_result "$SUBSCRIBER_PORT" "$query" "{1,2,3}"; then
-  record_fault "orders: expected {1,2,3}, actual $(query_subscriber "$query")"
-  "$PGFANOUT" verify s --schema | query_subscriber
-  echo "orders after the script of verify --schema: $(query_subscriber "$query")"
-fi
+require_progress "SELECT array_agg(id ORDER BY id) FROM orders"
 exit_with_result

@@ -2,6 +2,7 @@
 # Promise: U1 (data of 0.2.0 continues, with a backlog and prepared transactions), D7 (inheritance and partitions follow).
 # Trigger: the upgrade from 0.2.0 has NO INHERIT in its backlog. With VARIANT=child a new inheritance child is in doubt during it, and with
 #   VARIANT=partition the DROP of a partition. CONTROL=1 runs the present release from the start.
+# Expected: the parent has the publisher's rows, for NO INHERIT after a stop and its repair SQL.
 # Effect: `wait` succeeds, but a query of the subscriber's parent permanently has extra or missing rows. `verify` exits with 0.
 # Cause: the entries of 0.2.0 lack the changes of inheritance, and the new applier commits the transaction as 0.2.0 has prepared it.
 . "$(dirname "$0")/../lib.sh"
@@ -30,7 +31,12 @@ kill "$RELAY_PID"; wait "$RELAY_PID"
 PGFANOUT=$PRESENT_RELEASE
 "$PGFANOUT" relay relay1 >>relay.log 2>&1 &
 start_applier
-wait_for_subscriber 30 || fail_setup "upgrade"
+if [ -z "${VARIANT:-}" ] && ! is_control; then
+  has_settled() { wait_for_subscriber 1 || has_state blocked; }
+  wait_until 30 has_settled || fail_setup "neither current nor blocked"
+  ! has_state blocked || query_subscriber "$(get_status_field failure.repair_sql)" || record_fault "the repair SQL fails"
+fi
+wait_for_subscriber 30 || record_fault "the upgrade does not continue: $(print_status)"
 [ -z "${VARIANT:-}" ] || query_publisher "COMMIT PREPARED 'ddl'"
 if wait_for_subscriber 20; then
   expected=$(query_publisher "SELECT array_agg(id ORDER BY id) FROM parent") actual=$(query_subscriber "SELECT array_agg(id ORDER BY id) FROM parent")
