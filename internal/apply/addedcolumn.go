@@ -106,6 +106,9 @@ func (e schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, erro
 	if err == nil {
 		err = columnEditor(e).recordNewColumns(change, table)
 	}
+	if err == nil {
+		err = typeEditor(e).recordLabels()
+	}
 	if err != nil || hasValue {
 		return nil, err
 	}

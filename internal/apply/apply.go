@@ -67,6 +67,7 @@ type applier struct {
 	files              fileChecker
 	relayIndex         int
 	isUnrecordable     map[pg.OID]bool // the tables that recordBaselineColumns has omitted
+	hasVerifiedRecords bool            // see verifyEarlierRecords
 	baselineRetryDelay time.Duration   // the last one that has elapsed
 	// needsNextRelay takes effect at the start of the next session, so that a relay receives the reports of its own refusal.
 	needsNextRelay bool

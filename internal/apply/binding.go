@@ -100,18 +100,10 @@ func (b *tableBinder) prepareResync() error {
 		return nil
 	}
 	bound, err := b.store.ListBoundTables(b.sessionContext, nil)
-	for _, recorded := range bound {
-		if change := b.copied[recorded.TableName]; err == nil && change != nil && recorded.HasUnrecordedColumn {
-			var tables map[schema.TableName]*ddl.Table
-			if tables, err = b.readTables(recorded.TableName); tables[recorded.TableName] != nil {
-				err = columnEditor{b.ddlRunner}.requireNoOverwrittenColumn(change, tables[recorded.TableName])
-			}
-		}
-	}
 	if err != nil {
 		return err
 	}
-	if err = b.requireNoRestoredExchange(); err != nil {
+	if err = b.checkResyncedColumns(); err != nil {
 		return err
 	}
 	if err = b.unbindReassignedTypes(); err != nil {

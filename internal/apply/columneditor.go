@@ -2,6 +2,7 @@ package apply
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
@@ -139,6 +140,10 @@ func (e *ddlRunner) readColumnHistories(catalog *ddl.Catalog) error {
 	}
 	histories, err := e.store.ReadColumnHistories(e.sessionContext, oids)
 	for _, table := range catalog.Tables {
+		table.HasUnverifiedRecords = histories[store.ColumnID{Table: table.OID}].HasMarker(store.MarkerUnverified)
+		table.ReorderedOIDs = slices.DeleteFunc(append([]pg.OID{table.OID}, table.AncestorOIDs...), func(oid pg.OID) bool {
+			return !histories[store.ColumnID{Table: oid}].HasMarker(store.MarkerReordered)
+		})
 		for index := range table.Columns {
 			column := &table.Columns[index]
 			column.ColumnHistory = histories[column.GetOwnerColumnID()]
@@ -163,6 +168,9 @@ func (e columnEditor) recordNewColumns(change *schema.TableChange, previous *ddl
 		if enums := e.catalog.ListSourceEnums(change); len(enums) > 0 {
 			err = e.store.RecordSourceEnums(e.sessionContext, table.OID, enums)
 		}
+	}
+	if err == nil && table != nil {
+		err = e.store.AddColumnNames(e.sessionContext, table.OID)
 	}
 	if err != nil || change.Rows == schema.RowsCopied && change.Before == nil {
 		return err

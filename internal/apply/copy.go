@@ -347,6 +347,7 @@ func (w *copyWriter) finishCopy() error {
 		return err
 	}
 	w.store.ID.QueueConsentReset(w.writer.Conn)
+	w.store.ID.QueueFormerColumnRemoval(w.writer.Conn)
 	w.queueTablePositions()
 	w.store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)
 	w.sequencer.SetSettings(order.Settings{Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase})

@@ -20,8 +20,8 @@ import (
 
 // commitLabels adds enum labels outside the entry's transaction, which could not use them otherwise.
 func (e typeEditor) commitLabels() error {
-	if e.mode == config.SchemaChangesNone {
-		return nil
+	if err := e.requireNoStaleLabelReaders(); err != nil || e.mode == config.SchemaChangesNone {
+		return err
 	}
 	if err := e.requireLabelOrder(); err != nil {
 		return err
@@ -30,11 +30,6 @@ func (e typeEditor) commitLabels() error {
 	generator, err := e.generateStatements(func(g *ddl.Generator) { labels = g.ListMissingLabels(e.changes...) })
 	if err == nil {
 		err = e.requireOwnTypes(generator)
-	}
-	for _, label := range labels {
-		if err == nil {
-			err = e.requireNoFormerLabelReaders(label)
-		}
 	}
 	for _, label := range labels {
 		if err == nil && !label.IsCommitted() {

@@ -136,6 +136,10 @@ func (a *memberAttacher) attachMember(tables map[schema.TableName]*ddl.Table) (i
 	if existing == nil {
 		return a.createMember()
 	}
+	if existing, err = a.followMemberRenames(existing); err != nil {
+		return false, err
+	}
+	tables[existing.Name] = existing
 	isAttached := existing.IsPartition && existing.AncestorOIDs[0] == a.parent.OID
 	if isAttached && !a.partition.HasNewBound && existing.Ownership.State != store.ObjectRetired {
 		return true, nil
@@ -161,6 +165,28 @@ func (a *memberAttacher) attachMember(tables map[schema.TableName]*ddl.Table) (i
 		return false, err
 	}
 	return a.createMember()
+}
+
+// followMemberRenames gives the columns of a separate table the names that they have in the member, and returns the table after that.
+// No change of the table has the renames that its attachment accompanies, or those while it was outside the slice.
+func (a *memberAttacher) followMemberRenames(table *ddl.Table) (*ddl.Table, error) {
+	index := slices.IndexFunc(a.change.Members, func(member schema.TableChange) bool {
+		return member.Rows == schema.RowsCopied && member.GetTableOID() == a.partition.OID
+	})
+	if index < 0 || !table.Follows(a.partition.OID) || len(table.Ancestors) > 0 {
+		return table, nil
+	}
+	missed := table.InferMissedRenames(&a.change.Members[index])
+	if !ddl.HasMissedColumnChange(&missed) {
+		return table, nil
+	}
+	e := a.editor.selectChanges(&missed)
+	// Only a change of the root follows, so the table counts as one of the message.
+	e.schema.messageTables[table.Name] = true
+	if err := e.runRequired(func(g *ddl.Generator) { g.RenameColumns(&missed) }); err != nil {
+		return nil, err
+	}
+	return e.readTable(&missed)
 }
 
 // attachExisting attaches a table with rows. The copy of the root, which that requires, corrects them.

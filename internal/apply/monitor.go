@@ -120,6 +120,9 @@ func (m *monitor) checkAll(ctx context.Context) error {
 			if err := store.DropUnusedExecutors(ctx, m.conn); err != nil {
 				return err
 			}
+			if err := store.RecordNames(ctx, m.conn); err != nil {
+				return err
+			}
 		}
 		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
 	}
@@ -154,6 +157,14 @@ func (m *monitor) countSavedRows(ctx context.Context) error {
 	}
 	m.nextSavedRowCount = time.Now().Add(max(tableCheckInterval, 100*time.Since(start)))
 	return err
+}
+
+// recordFinalNames runs after ctx has ended, for the dump of a stopped subscriber.
+func recordFinalNames(ctx context.Context, conn *pgx.Conn) error {
+	const timeout = 2 * time.Second // limits the delay of the applier's exit
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	return store.RecordNames(ctx, conn)
 }
 
 // confirmProgress makes the applied position durable, and proves that the session has not been fenced.

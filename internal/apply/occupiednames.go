@@ -3,7 +3,6 @@ package apply
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
@@ -51,29 +50,4 @@ func (e columnEditor) checkOccupiedRename(change *schema.TableChange, table *ddl
 		return err
 	}
 	return e.requireNoLocalValues(table, rename.Occupant.Name, nil)
-}
-
-// requireNoRestoredRename refuses a resync that has skipped the rename of one of restoredNumbers, the columns that table received
-// before its restore, if an object may read the former column. A restore can renumber columns, so any unpublished one can be that.
-func (e columnEditor) requireNoRestoredRename(change *schema.TableChange, table *ddl.Table, restoredNumbers []int16) error {
-	renamed := slices.DeleteFunc(slices.Clone(change.After.Table.Columns), func(column schema.Column) bool {
-		return !slices.Contains(restoredNumbers, column.Number) || table.FindColumn(column.Name) != nil
-	})
-	if len(renamed) == 0 || e.getSettings().Generation != 0 {
-		return nil
-	}
-	candidates := slices.DeleteFunc(slices.Clone(table.Columns), func(column ddl.Column) bool {
-		return column.IsGenerated || change.After.Table.FindColumn(column.Name) >= 0
-	})
-	for _, candidate := range candidates {
-		_, readers, err := e.store.ListColumnReaders(e.sessionContext, candidate.GetOwnerColumnID())
-		if err != nil {
-			return err
-		} else if len(readers) == 0 {
-			continue
-		}
-		return failure.New(failure.CodeSubscriberSchema, "the restored subscriber has received it under another name, and these objects may read that column: %s; "+
-			"give that column the new name", strings.Join(readers, ", ")).WithTable(table.Name).WithColumn(renamed[0].Name)
-	}
-	return nil
 }

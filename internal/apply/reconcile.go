@@ -84,24 +84,8 @@ func (w *entryWriter) appendMissedChange(missedChanges []schema.TableChange, cha
 	if table == nil {
 		return missedChanges
 	}
-	before := *change.After.Table
-	before.Columns = slices.Clone(before.Columns)
-	receivers := map[string]int16{} // the publisher's number, by the name of the column that has its values
-	for index, published := range before.Columns {
-		for _, column := range table.Columns {
-			if column.Number == table.Records[before.OID][published.Number] {
-				before.Columns[index].Name = column.Name
-				receivers[column.Name] = published.Number
-			}
-		}
-	}
-	// A column that has taken the former name of another is new.
-	before.Columns = slices.DeleteFunc(before.Columns, func(column schema.Column) bool {
-		number, isTaken := receivers[column.Name]
-		return isTaken && number != column.Number
-	})
-	change.Before = &schema.SliceTable{Table: before.Seal(), Definition: change.After.Definition}
-	if before.ID == change.After.Table.ID && (!w.copy.mayLackPartition || len(change.Partitions) == 0) {
+	change = table.InferMissedRenames(&change)
+	if change.Before.Table.ID == change.After.Table.ID && (!w.copy.mayLackPartition || len(change.Partitions) == 0) {
 		return missedChanges
 	}
 	return append(missedChanges, change)

@@ -90,7 +90,7 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 		return nil, err
 	}
 	a.catalogLocks.hasRolledBack = false
-	if err = subscriberStore.InvalidateRestoredColumns(ctx); err != nil {
+	if err = subscriberStore.RebindRestoredColumns(ctx); err != nil {
 		return nil, err
 	}
 	if err = a.files.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID); err != nil {

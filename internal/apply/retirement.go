@@ -2,7 +2,6 @@ package apply
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -106,7 +105,7 @@ func (e tableClaimer) checkReturningTable(change *schema.TableChange, table *ddl
 			return err
 		}
 	}
-	return columnEditor(e).requireNoOverwrittenColumn(change, table)
+	return columnEditor(e).requireNoOverwrittenColumn(change)
 }
 
 // dropMissedConstraints takes the result of readMissedChange for change.
@@ -161,46 +160,6 @@ func (e tableClaimer) wasOutsideSlice(table *ddl.Table, listTargets func() (map[
 		}
 	}
 	return err == nil, err
-}
-
-// requireNoOverwrittenColumn refuses a subscriber-only column with values whose name has become that of a published
-// column while no stream described the table. It needs the records of a copy or of a row change, which include the key.
-func (e columnEditor) requireNoOverwrittenColumn(change *schema.TableChange, table *ddl.Table) error {
-	columns := change.After.Table.Columns
-	keyIndex := max(0, slices.IndexFunc(columns, func(column schema.Column) bool { return column.IsKey }))
-	var restoredNumbers []int16
-	if len(columns) > 0 && table.Records[change.GetTableOID()][columns[keyIndex].Number] == 0 && !hasPredecessorRecords(change, table) {
-		var err error
-		if restoredNumbers, err = e.store.ListRestoredColumns(e.sessionContext, table.OID, change.GetTableOID()); !slices.Contains(restoredNumbers, columns[keyIndex].Number) {
-			return err
-		}
-	}
-	if err := e.requireNoRestoredRename(change, table, restoredNumbers); err != nil {
-		return err
-	}
-	for _, column := range columns {
-		if table.FindColumn(column.Name) == nil || slices.Contains(restoredNumbers, column.Number) {
-			continue
-		}
-		if _, err := e.checkExistingColumn(change, table, column, true, nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// hasPredecessorRecords reports whether table has received its rows, including the key or its first column, from another table of the publisher,
-// as before a swap that a resync has skipped. The rows of a retired table are saved instead.
-func hasPredecessorRecords(change *schema.TableChange, table *ddl.Table) bool {
-	predecessor := table.Ownership.PublisherOID
-	if !table.Ownership.IsOwned() || predecessor == change.GetTableOID() {
-		return false
-	}
-	numbers := slices.Collect(maps.Values(table.Records[predecessor]))
-	return len(table.Columns) > 0 && slices.Contains(numbers, table.Columns[0].Number) || slices.ContainsFunc(change.After.Table.Columns, func(published schema.Column) bool {
-		column := table.FindColumn(published.Name)
-		return published.IsKey && column != nil && slices.Contains(numbers, column.Number)
-	})
 }
 
 // listUnwrittenTables returns the retired tables that await a copy, and that the subscriber has not written.

@@ -113,6 +113,9 @@ func (e schemaEditor) applyChanges() error {
 	if err == nil {
 		err = tableClaimer(e).renewRetirements(unwrittenOIDs)
 	}
+	if err == nil {
+		err = typeEditor{e.selectChanges(remaining...)}.recordLabels()
+	}
 	if err != nil {
 		return err
 	}

@@ -69,6 +69,9 @@ func (a *applier) runSession(ctx context.Context) error {
 		if err = a.files.runFinalCheck(ctx, control.store); err != nil {
 			a.logger.Debug("the final check of the tables failed", "error", err)
 		}
+		if err = recordFinalNames(ctx, conn); err != nil {
+			a.logger.Debug("the final record of the column names failed", "error", err)
+		}
 	}
 	a.needsNextRelay = a.needsNextRelay || s.hasRelayFailed.Load()
 	// A stalled relay still opens streams, but refuses each attempt at a copy.

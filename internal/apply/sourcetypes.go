@@ -28,10 +28,13 @@ func (b *tableBinder) checkCopiedTypes() error {
 			}
 		}
 	}
-	if changes == nil || b.mode == config.SchemaChangesNone {
-		return nil
-	}
 	editor := typeEditor{b.selectChanges(changes...)}
+	if err := editor.requireNoStaleLabelReaders(); err != nil {
+		return err
+	}
+	if err := editor.recordLabels(); err != nil || changes == nil || b.mode == config.SchemaChangesNone {
+		return err
+	}
 	if err := editor.requireLabelOrder(); err != nil {
 		return err
 	}

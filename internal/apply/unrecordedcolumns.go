@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -18,6 +19,9 @@ import (
 // recordBaselineColumns precedes the session's first entry. It gives the tables of an adopted or restored subscriber the records
 // that their first row change would, so that a replaced table or column is noticed.
 func (s *session) recordBaselineColumns(state *order.State) error {
+	if err := s.verifyEarlierRecords(state); err != nil {
+		return err
+	}
 	tables, err := s.control.store.ListUnrecordedTables(s.group.ctx)
 	if !slices.ContainsFunc(tables, func(table store.UnrecordedTable) bool {
 		return !s.isUnrecordable[table.OID] && !isAwaitingCopy(state, table.TableName)
@@ -94,6 +98,9 @@ func (e columnEditor) recordUnrecordedColumns() error {
 			continue
 		}
 		table := e.catalog.Tables[change.Before.Table.Name]
+		if err = cmp.Or(requireNoShiftedColumn(table, change.Before.Table), e.requireNoRepeatedRename(change, table)); err != nil {
+			return err
+		}
 		if numbers := table.ListUnrecordedColumns(change, e.mode != config.SchemaChangesNone); len(numbers) > 0 {
 			err = typeEditor(e).commitSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers))
 		} else if table.Follows(change.GetTableOID()) {

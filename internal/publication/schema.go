@@ -236,6 +236,7 @@ func (d *changeDescriber) describeTableChange(predecessor, target *Table, needsC
 		// The copy neither frees the range of a removed partition, nor tells which rows a subscriber must keep.
 		if previous != nil {
 			result.Removals = d.listRemovedPartitions(previous, target)
+			result.Members = append(result.Members, listAttachedMembers(previous, target, result.Partitions)...)
 		} else {
 			result.DescribeDroppedColumns(target.relation)
 		}

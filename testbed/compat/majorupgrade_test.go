@@ -12,12 +12,7 @@ import (
 
 func TestSubscriberContinuesAfterMajorUpgrade(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		transferData func(t *testing.T, source, destination *pgserver.Server)
-		// expectedRecordCount counts one record of the added column, and two of the dropped one: its former name, and
-		// that of store.GetSourceDropSQL. A dump invalidates them all.
-		expectedRecordCount string
-	}{"pg_upgrade": {upgradeCluster, "3"}, "pg_dumpall": {restoreClusterDump, "0"}} {
+	for name, transferData := range map[string]func(t *testing.T, source, destination *pgserver.Server){"pg_upgrade": upgradeCluster, "pg_dumpall": restoreClusterDump} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, _ := createScenario(t, []string{"server subscriber 15 --data-checksums"})
@@ -33,11 +28,12 @@ func TestSubscriberContinuesAfterMajorUpgrade(t *testing.T) {
 
 			subscriber := s.top.Subscribers[0]
 			destination := pgserver.StartForTest(t, pgserver.Options{InitdbArguments: []string{"--data-checksums"}})
-			test.transferData(t, subscriber.Server, destination)
+			transferData(t, subscriber.Server, destination)
 			subscriber.Server = destination
 			delete(s.conns, "s>")
 			s.runSteps("subscriber_role applier", "p> ALTER TYPE state ADD VALUE 'paid'", "p> UPDATE item SET state = 'paid'", "start", "converge",
-				"expect SELECT (SELECT count(*) FROM pgfanout.former_columns WHERE source_attnum IN (-7, -8) IS NOT TRUE) + count(*) FROM pgfanout.created_columns => "+test.expectedRecordCount)
+				// The added column has one record, and the dropped one two: its former name, and that of store.GetSourceDropSQL.
+				"expect SELECT (SELECT count(*) FROM pgfanout.former_columns WHERE table_oid = 'item'::regclass) + count(*) FROM pgfanout.created_columns => 3")
 		})
 	}
 }

@@ -34,6 +34,7 @@ const stepTimeout = time.Minute
 //	start                                            starts the daemons that are not running
 //	start_relay                                      starts the relay, and waits until it decodes
 //	restore_dump                                     runs the publisher's pg_dump --schema-only on the subscriber
+//	restore_subscriber [ARGUMENT...]                 replaces the subscriber's contents by their pg_dump; --data-only follows --schema-only
 //	kill relay|applier
 //	count_escapes                                    creates probe.report_escape() on both servers; any call of it fails the scenario
 //	pgfanout ARGUMENT...                             runs a command
@@ -152,6 +153,8 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 			return err
 		}
 		return subscriber.Exec(ctx, metaCommandPattern.ReplaceAllString(dump, ""))
+	case "restore_subscriber":
+		return s.restoreSubscriber(ctx, strings.Fields(argument))
 	case "kill":
 		map[string]*topology.Daemon{"relay": s.top.Relays[0].Daemon, "applier": subscriber.Applier}[argument].Kill()
 	case "pgfanout":

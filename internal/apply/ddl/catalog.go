@@ -71,6 +71,10 @@ type Table struct {
 	Ownership    store.Ownership
 	// Records maps the OID of a publisher's table and its attnums to the columns that received its values.
 	Records map[pg.OID]store.ColumnNumbers
+	// HasUnverifiedRecords stands for store.MarkerUnverified.
+	HasUnverifiedRecords bool
+	// ReorderedOIDs lists those of the table and its ancestors that have store.MarkerReordered.
+	ReorderedOIDs []pg.OID
 }
 
 // Column is a column of the subscriber.

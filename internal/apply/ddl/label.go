@@ -80,10 +80,7 @@ func (g *Generator) ListMissingLabels(changes ...*schema.TableChange) (missing [
 // FindMisplacedLabel returns a label that changes add, and that its type has already in another position, as after the rollback
 // of the transaction for which it was committed. It returns no type whose earlier labels have an order of their own.
 func (c *Catalog) FindMisplacedLabel(changes ...*schema.TableChange) (misplacedType *Type, misplaced schema.EnumLabel) {
-	hasEarlierVersion := map[pg.OID]bool{}
-	visitTypes(changes, func(change *schema.TableChange, version *schema.SliceTable, t *schema.Type) {
-		hasEarlierVersion[t.OID] = hasEarlierVersion[t.OID] || version == change.Before
-	})
+	hasEarlierVersion := indexEarlierTypes(changes)
 	for _, change := range changes {
 		if existing, label := c.findReusedLabel(change, hasEarlierVersion); existing != nil {
 			return existing, label
@@ -112,6 +109,15 @@ func (c *Catalog) FindMisplacedLabel(changes ...*schema.TableChange) (misplacedT
 		})
 	}
 	return misplacedType, misplaced
+}
+
+// indexEarlierTypes returns the OIDs of the user-defined types that a Before of changes has.
+func indexEarlierTypes(changes []*schema.TableChange) map[pg.OID]bool {
+	isEarlier := map[pg.OID]bool{}
+	visitTypes(changes, func(change *schema.TableChange, version *schema.SliceTable, t *schema.Type) {
+		isEarlier[t.OID] = isEarlier[t.OID] || version == change.Before
+	})
+	return isEarlier
 }
 
 // HasUnknownOrder reports whether no record tells if an enum has had the publisher's order. Earlier releases wrote none.
@@ -155,15 +161,8 @@ func (c *Catalog) listMissingLabels(version *schema.SliceTable, renames [][2]str
 	if existing == nil || existing.Kind != schema.KindEnum {
 		return nil
 	}
-	present := slices.Clone(existing.Labels)
-	pending, isPossible := planLabelRenames(existing.Labels, renames)
-	if !isPossible {
-		pending = planLabelExchange(existing.Labels, listLabels(version, t), renames)
-	}
-	for _, names := range pending {
-		present[slices.Index(present, names[0])] = names[1]
-	}
 	labels := listLabels(version, t)
+	present := existing.predictLabels(labels, renames)
 	for index, label := range labels {
 		if slices.Contains(present, label) {
 			continue
@@ -175,6 +174,19 @@ func (c *Catalog) listMissingLabels(version *schema.SliceTable, renames [][2]str
 		missing = append(missing, addition)
 	}
 	return missing
+}
+
+// predictLabels returns t.Labels after followLabels has followed renames, and before it adds a label.
+func (t *Type) predictLabels(publisherLabels []string, renames [][2]string) []string {
+	labels := slices.Clone(t.Labels)
+	pending, isPossible := planLabelRenames(t.Labels, renames)
+	if !isPossible {
+		pending = planLabelExchange(t.Labels, publisherLabels, renames)
+	}
+	for _, names := range pending {
+		labels[slices.Index(labels, names[0])] = names[1]
+	}
+	return labels
 }
 
 // followLabels renames and adds the labels of a type, and reports whether the stored values have their new labels.

@@ -19,8 +19,7 @@ type BoundTable struct {
 	Ownership
 	PartitionAncestorOIDs []pg.OID // from the table itself to its root; empty unless it is a partition or partitioned
 	InheritedOIDs         []pg.OID // its direct inheritance parents
-	HasUnrecordedColumn   bool
-	IsFollowedChild       bool // see MarkFollowedChild
+	IsFollowedChild       bool     // see MarkFollowedChild
 }
 
 // Earlier releases and `pgfanout adopt` record the publisher's OID only with the columns.
@@ -30,7 +29,6 @@ const boundTablesSQL = `SELECT c.oid, (SELECT nspname::text FROM pg_catalog.pg_n
 		HAVING pg_catalog.min(publisher_oid) = pg_catalog.max(publisher_oid) AND pg_catalog.count(*) > 0), 0),
 	ARRAY(SELECT pg_catalog.pg_partition_ancestors(c.oid)::oid),
 	ARRAY(SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = c.oid AND NOT relispartition),
-	relnatts > (SELECT pg_catalog.count(DISTINCT attnum) FROM pgfanout.replicated_columns WHERE subscription_id = $3 AND table_oid = c.oid),
 	EXISTS (SELECT FROM pgfanout.followed_children WHERE table_oid = c.oid)
 FROM (SELECT table_oid, pg_catalog.bool_or(is_recorded) FROM (SELECT table_oid::oid, true FROM pgfanout.replicated_tables WHERE subscription_id = $3
 		UNION ALL SELECT table_oid, true FROM pgfanout.owned_objects WHERE subscription_id = $3
@@ -61,16 +59,23 @@ func (s *Store) HasPublisher(ctx context.Context) (exists bool, err error) {
 }
 
 // ReplacePublisher is RecordPublisher that first discards the recorded OIDs, unless they are known to be those of systemID.
-// Tables, columns and types are then matched by name. The records of a retired table stay as they are, because
+// Tables, columns and types are then matched by name. Until the end of the copy, records with the publisher_oid 0 tell which columns
+// have received values, and in which order the publisher had them. The records of a retired table stay as they are, because
 // pgfanout.has_later_rows reads their xmin, and no copy would write them again.
 func (s *Store) ReplacePublisher(ctx context.Context, systemID pg.SystemID) error {
 	const isOutdated = "subscription_id = $1 AND NOT EXISTS (TABLE known) AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired'"
 	_, err := s.Conn.Exec(ctx, `WITH known AS (SELECT FROM pgfanout.publishers WHERE subscription_id = $1 AND system_id = $2),
 		objects AS (UPDATE pgfanout.owned_objects SET publisher_oid = 0 WHERE `+isOutdated+`),
 		types AS (UPDATE pgfanout.source_types SET publisher_oid = 0 WHERE subscription_id = $1 AND NOT EXISTS (TABLE known)),
+		labels AS (DELETE FROM pgfanout.label_records WHERE subscription_id = $1 AND NOT EXISTS (TABLE known)),
 		departures AS (UPDATE pgfanout.departures SET definition = NULL WHERE NOT EXISTS (TABLE known)
 			AND ownership_id IN (SELECT id FROM pgfanout.owned_objects WHERE subscription_id = $1)),
-		columns AS (DELETE FROM pgfanout.replicated_columns WHERE `+isOutdated+`)
+		columns AS (DELETE FROM pgfanout.replicated_columns WHERE `+isOutdated+` AND publisher_oid <> 0 RETURNING *),
+		former_order AS (INSERT INTO pgfanout.replicated_columns
+			SELECT $1, table_oid, recorded_oid, 0, row_number() OVER (PARTITION BY table_oid ORDER BY is_earlier, publisher_attnum), attnum
+			FROM (SELECT DISTINCT ON (table_oid, attnum) *, publisher_oid <> (pgfanout.get_ownership($1, table_oid)).publisher_oid AS is_earlier
+				FROM columns WHERE recorded_oid = table_oid AND publisher_attnum > 0 AND attnum > 0 ORDER BY table_oid, attnum, is_earlier) received
+			ON CONFLICT DO NOTHING)
 		`+publisherUpsertSQL, s.ID, fmt.Sprint(systemID))
 	return err
 }

@@ -25,7 +25,7 @@ type TableRecord struct {
 func (s *Store) ReadTableRecords(ctx context.Context, tables ...pg.OID) (map[pg.OID]TableRecord, error) {
 	rows, _ := s.Conn.Query(ctx, `SELECT listed, (SELECT count(*) > 0 FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = listed),
 		ARRAY(SELECT unnest(ARRAY[publisher_oid::int8, abs(publisher_attnum), attnum]) FROM pgfanout.replicated_columns
-			WHERE subscription_id = $1 AND table_oid = listed AND (recorded_oid = listed) = (publisher_attnum > 0))
+			WHERE subscription_id = $1 AND table_oid = listed AND publisher_oid <> 0 AND (recorded_oid = listed) = (publisher_attnum > 0))
 		FROM unnest($2::oid[]) listed`, s.ID, tables)
 	records := make(map[pg.OID]TableRecord, len(tables))
 	var table pg.OID

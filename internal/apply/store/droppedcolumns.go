@@ -11,13 +11,12 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// The values of SourceExpression.Number that identify the kind of a record.
+// The values of SourceExpression.Number that identify the kind of a record. functions/column_names.sql translates them after a restore, and uses -8. See also ColumnMarker.
 const (
 	droppedSourceNumber  = -3
 	triggerConsentNumber = -4
 	unlistedSourceNumber = -5
 	nameMatchNumber      = -7
-	restoreMarkerNumber  = -8
 )
 
 // GetSourceDropSQL returns the statement that records that a column of one table no longer receives values. The

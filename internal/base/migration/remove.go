@@ -29,6 +29,15 @@ func (s *Schema) ListTables() ([]string, error) {
 
 var functionNamePattern = regexp.MustCompile(`FUNCTION (?:IF EXISTS )?pgfanout\.(\w+)`)
 
+func listFunctionNames(files []step) (names []string) {
+	for _, file := range files {
+		for _, match := range functionNamePattern.FindAllStringSubmatch(file.sql, -1) {
+			names = append(names, match[1])
+		}
+	}
+	return names
+}
+
 // dropFunctionsSQL drops the executors and the functions whose names are in the array %s, after the domain and the triggers that call one.
 const dropFunctionsSQL = `DROP DOMAIN IF EXISTS pgfanout.guard; DO $$ DECLARE
 	own constant oid[] := ARRAY(SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('pgfanout') AND (proname = ANY ('{%s}') OR proname ^@ 'execute_as_owner_'));
@@ -52,17 +61,19 @@ func (s *Schema) Remove(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	script := s.LockSQL + "; SET LOCAL lock_timeout = '10s';" + sqlconn.FormatEventTriggerSuppression(true)
-	var functionNames []string
-	for _, file := range functions {
-		for _, match := range functionNamePattern.FindAllStringSubmatch(file.sql, -1) {
-			functionNames = append(functionNames, match[1])
-		}
+	migrations, err := s.readFiles("migrations")
+	if err != nil {
+		return err
 	}
-	if len(functionNames) > 0 {
+	script := s.LockSQL + "; SET LOCAL lock_timeout = '10s';" + sqlconn.FormatEventTriggerSuppression(true)
+	if functionNames := listFunctionNames(functions); len(functionNames) > 0 {
 		script += fmt.Sprintf(dropFunctionsSQL, strings.Join(append(functionNames, s.FormerFunctions...), ","))
 	}
 	script += "DROP TABLE IF EXISTS " + strings.Join(tables, ", ") + ";"
+	// A migration creates only a function on which a table depends.
+	for _, name := range listFunctionNames(migrations) {
+		script += "DROP FUNCTION IF EXISTS pgfanout." + name + ";"
+	}
 	script += "DO $$ BEGIN DROP SCHEMA IF EXISTS pgfanout; EXCEPTION WHEN dependent_objects_still_exist THEN END $$"
 	if _, err := conn.Exec(ctx, script); err != nil {
 		if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && serverError.Detail != "" {

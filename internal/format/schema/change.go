@@ -91,7 +91,7 @@ type TableChange struct {
 	Partitions []Partition
 	// Members has a change for each partition below a published root whose own constraints, keys or replica identity
 	// must follow. Only Before, After, Rows and IsFullyPublished are set. With RowsCreated the partition is new, and Before is what it inherits.
-	// For a parent, see SetFormerTarget.
+	// With RowsCopied it only tells the columns of a partition that may have been a table of the slice. For a parent, see SetFormerTarget.
 	Members     []TableChange
 	Parent      *Parent // nil unless Rows is RowsInPartitions
 	Inheritance []Inheritance

@@ -141,9 +141,6 @@ BEGIN
         AND (id, 'unlogged table') NOT IN (TABLE pgfanout.unlogged_markers);
     former_oids := ARRAY(SELECT unnest(ARRAY[recorded_oid, leaf_oid]) FROM pgfanout.table_files WHERE subscription_id = id AND table_oid <> recorded_oid);
     IF former_oids <> '{}' THEN
-        -- After a dump and restore, the former OIDs can identify other tables.
-        DELETE FROM pgfanout.created_columns WHERE table_oid = ANY (former_oids);
-        DELETE FROM pgfanout.former_columns WHERE table_oid = ANY (former_oids);
         -- A restored table that no longer exists is compared like any other dropped one.
         UPDATE pgfanout.table_files f SET recorded_oid = table_oid WHERE subscription_id = id AND NOT EXISTS (SELECT FROM pg_class WHERE oid = f.table_oid)
             AND NOT EXISTS (SELECT FROM pgfanout.table_files WHERE subscription_id = id AND recorded_oid = f.table_oid);

@@ -1,0 +1,63 @@
+package apply
+
+import (
+	"strings"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// verifyEarlierRecords compares the records of an earlier release with the baseline, once in each process.
+func (s *session) verifyEarlierRecords(state *order.State) error {
+	if s.hasVerifiedRecords {
+		return nil
+	}
+	ctx := s.group.ctx
+	if exists, err := s.control.store.HasUnverifiedTable(ctx); !exists {
+		return err
+	}
+	changes, err := readBaseline(ctx, s.relay.getClient(), s.subscription.Name, state, true)
+	if err != nil {
+		return err
+	}
+	sources := make([]*schema.Table, len(changes))
+	for index, change := range changes {
+		sources[index] = change.After.Table
+	}
+	err = s.control.store.VerifyColumnRecords(ctx, sources)
+	s.hasVerifiedRecords = err == nil
+	return err
+}
+
+// requireNoShiftedColumn refuses to use the unverified records of table, which may be nil, if they contradict the names of version.
+func requireNoShiftedColumn(table *ddl.Table, version *schema.Table) error {
+	column := table.FindShiftedColumn(version)
+	if column == nil {
+		return nil
+	}
+	return failure.New(failure.CodeSubscriberSchema, "an earlier release has recorded another column as the counterpart of the publisher's, as after a dump and restore; "+
+		"discard the table's records, or if the subscriber was never restored, run instead: %s", store.GetMarkerRemovalSQL(table.OID, store.MarkerUnverified)).
+		WithTable(table.Name).WithColumn(column.Name).WithRepairSQL(store.GetUnbindingSQL(table.OID))
+}
+
+// requireNoRepeatedRename refuses to rename a column that an object reads, if an operator may have made that rename directly before a dump.
+// A copy corrects the rows after a repeated rename, but no view.
+func (e columnEditor) requireNoRepeatedRename(change *schema.TableChange, table *ddl.Table) error {
+	if table == nil || len(table.ReorderedOIDs) == 0 {
+		return nil
+	}
+	name, readers, err := e.findReadColumn(table, ddl.ListRenamedColumns(change))
+	if name == "" {
+		return err
+	}
+	statements := []string{e.store.ID.GetColumnResetSQL(table.OID)}
+	for _, oid := range table.ReorderedOIDs {
+		statements = append(statements, store.GetMarkerRemovalSQL(oid, store.MarkerReordered))
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed it, the subscriber's columns were renamed or replaced directly before its dump, "+
+		"and these objects read it: %s; undo the renames that the subscription has yet to apply, and then run: %s", strings.Join(readers, ", "), strings.Join(statements, "; ")).
+		WithTable(table.Name).WithColumn(name)
+}

@@ -1,0 +1,160 @@
+package apply
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// A copy matches columns by name, and no stream has delivered the DDL before a resync or the return of a table. The records
+// show which names have since got another meaning: a column without a record is the subscriber's own, and a view reads a column by its number.
+
+// checkResyncedColumns precedes reconcileTables, which records the published columns.
+func (b *tableBinder) checkResyncedColumns() error {
+	var sources []*schema.Table
+	for _, change := range b.copied {
+		sources = append(sources, change.After.Table)
+	}
+	slices.SortFunc(sources, func(left, right *schema.Table) int { return cmp.Compare(left.OID, right.OID) })
+	tables, err := b.store.ListReceivedColumns(b.sessionContext, sources...)
+	for index := 0; err == nil && index < len(tables); index++ {
+		received, change := tables[index], b.copied[tables[index].TableName]
+		editor := columnEditor{b.selectChanges(change)}
+		if err = editor.checkMissedRenames(change, received); err == nil {
+			err = editor.checkOwnColumns(change, received)
+		}
+		if err == nil {
+			err = editor.checkUnprovenColumns(change, received)
+		}
+	}
+	return err
+}
+
+// requireNoOverwrittenColumn is checkOwnColumns for a table that returns to the slice.
+func (e columnEditor) requireNoOverwrittenColumn(change *schema.TableChange) error {
+	tables, err := e.store.ListReceivedColumns(e.sessionContext, change.After.Table)
+	if len(tables) == 0 {
+		return err
+	}
+	return e.checkOwnColumns(change, tables[0])
+}
+
+// checkOwnColumns refuses a subscriber-only column with values whose name has become that of a published column.
+func (e columnEditor) checkOwnColumns(change *schema.TableChange, received store.ReceivedColumns) error {
+	columns := change.After.Table.Columns
+	isReceived := func(column schema.Column) bool {
+		return slices.Contains(received.ReceivedNames, column.Name) || slices.Contains(received.UnboundNumbers, column.Number)
+	}
+	unrecorded := slices.DeleteFunc(slices.Clone(columns), func(column schema.Column) bool {
+		return isReceived(column) || !slices.Contains(received.Names, column.Name)
+	})
+	if len(unrecorded) == 0 {
+		return nil
+	}
+	// A copy or a row change records all columns. Without either, an earlier release has recorded only those that it has added.
+	if !slices.Contains(received.ReceivedNames, received.Names[0]) && !slices.ContainsFunc(columns, func(column schema.Column) bool {
+		return (column.IsKey || column.Number == columns[0].Number) && (isReceived(column) || slices.Contains(received.SourceNumbers, column.Number))
+	}) {
+		return nil
+	}
+	table, err := e.readTable(change)
+	// The rows of a retired table are saved before another table of the publisher takes its name.
+	if table == nil || table.Ownership.State == store.ObjectRetired && !table.Follows(change.GetTableOID()) {
+		return err
+	}
+	for _, column := range unrecorded {
+		if _, err = e.checkExistingColumn(change, table, column, true, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkMissedRenames refuses a skipped rename of a column that an object reads, unless reconcileTables can follow it.
+func (e columnEditor) checkMissedRenames(change *schema.TableChange, received store.ReceivedColumns) error {
+	var formerNames []string
+	for index, number := range received.SourceNumbers {
+		if published := change.After.Table.FindColumnByNumber(number); published >= 0 && change.After.Table.Columns[published].Name != received.CounterpartNames[index] {
+			formerNames = append(formerNames, received.CounterpartNames[index])
+		}
+	}
+	if len(formerNames) == 0 {
+		return nil
+	}
+	table, err := e.readTable(change)
+	if table == nil {
+		return err
+	}
+	if err = requireNoShiftedColumn(table, change.After.Table); err != nil {
+		return err
+	}
+	if name, _, err := e.findReadColumn(table, formerNames); name == "" {
+		return err
+	}
+	missed := table.InferMissedRenames(change)
+	if err = e.requireNoFormerColumnReaders(&missed, nil); err != nil || e.mode != config.SchemaChangesNone {
+		return err
+	}
+	return e.runRequired(func(g *ddl.Generator) { g.RenameColumns(&missed) })
+}
+
+// checkUnprovenColumns refuses a column that an object reads, and that the publisher may have renamed. No attnum can prove the
+// contrary after a restore of the publisher, or after a restore that has left the subscriber's table unbound.
+func (e columnEditor) checkUnprovenColumns(change *schema.TableChange, received store.ReceivedColumns) error {
+	source, formerOrder := change.After.Table, received.FormerOrder
+	switch count := len(received.UnboundNumbers); {
+	case received.HasUnboundPrefix && count > 0 && count <= len(received.Names):
+		names := map[int16]string{}
+		for index, number := range received.UnboundNumbers {
+			names[number] = received.Names[index]
+		}
+		for _, number := range slices.Sorted(maps.Keys(names)) {
+			formerOrder = append(formerOrder, names[number])
+		}
+	case count > 0:
+		formerOrder = received.Names
+	}
+	if len(ddl.ListUnprovenColumns(formerOrder, source)) == 0 {
+		return nil
+	}
+	table, err := e.readTable(change)
+	if table == nil {
+		return err
+	}
+	formerOrder = slices.DeleteFunc(slices.Clone(formerOrder), func(name string) bool {
+		column := table.FindColumn(name)
+		// A restore moves the inherited columns of an inheritance child before its own.
+		isReordered := len(change.Inheritance) > 0 && source.FindColumn(name) >= 0
+		return column.IsDropped || column.IsGenerated && source.FindColumn(name) < 0 || isReordered
+	})
+	name, readers, err := e.findReadColumn(table, ddl.ListUnprovenColumns(formerOrder, source))
+	if name == "" {
+		return err
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the publisher may have renamed it, which cannot be proved after a dump and restore, and these objects read it: %s; "+
+		"give the columns the publisher's new names, or if it has renamed none, run: %s", strings.Join(readers, ", "), e.store.ID.GetColumnResetSQL(table.OID)).
+		WithTable(table.Name).WithColumn(name)
+}
+
+// findReadColumn returns the first of names whose column of table an object reads, or "".
+func (e columnEditor) findReadColumn(table *ddl.Table, names []string) (_ string, readers []string, err error) {
+	for _, name := range names {
+		column := table.FindColumn(name)
+		if column == nil {
+			continue
+		}
+		if _, readers, err = e.store.ListColumnReaders(e.sessionContext, column.GetOwnerColumnID()); err != nil {
+			return "", nil, err
+		} else if len(readers) > 0 {
+			return name, readers, nil
+		}
+	}
+	return "", nil, nil
+}

@@ -1,0 +1,48 @@
+# Identities of columns and enum labels
+
+## Problem
+
+A copy and a row change select a column or label by its name. A view selects it by its attnum or OID. If the two part, the rows are right, `verify` passes, and the view is wrong.
+Release 0.4.0 recorded attnums, discarded them after a dump and restore, recorded no label, and deleted all column records for another publisher. Nine scripts showed the results, in 14 failing runs:
+views that read another column or label, a subscriber-only column that a `resync` overwrote or a rename altered, and a root with a second column. Each earlier fix had guessed the renames from names, positions or OID order,
+and one of those guesses printed repair SQL that exchanged unrelated columns.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A type whose output is the column's name, as `regclass` is for a table | PostgreSQL has none. |
+| An object that depends on the column (view, statistics, grant), which a dump writes with the present name | Not built. It needs a privilege on the user's table, and a view blocks `DROP COLUMN`. |
+| Store the name, and match it when the first applier starts | This is what 0.4.0 did with the publisher's names. A migration between the restore and that start defeats it. |
+| Store the name, and compute the number in a generated column | Chosen. A dump omits generated values, so the load of the row binds it. An earlier prototype had tested this in psql on 15 and 18 with plain, `--inserts`, parallel and data-only restores and `pg_upgrade`. The scenarios repeat all but the parallel restore. |
+| Put that generated column into new record tables, one row for each column | Rejected by reading. Four tables hold attnums, twelve files read them, and prepared transactions of 0.4.0 still insert into the old tables after the upgrade. |
+| One row for each table, with all names by attnum, through which the four tables are translated once | Chosen. No reader changes, the migration alters no locked table, and the whole list can be verified. |
+
+## Decision
+
+**Columns.** `pgfanout.column_names` maps the attnums of a table to names. `find_attnums` binds a row only if the restored table starts with exactly those names in that order, so an outdated row binds nothing.
+`rebind_restored_columns` then translates the records of replicated, created and retired columns. A table that does not bind is *unbound*, and is matched by name as in 0.4.0.
+
+**Labels.** `pgfanout.label_records` has a row for each of the publisher's labels, bound in the same way. The statements that follow labels still work by name. The records only decide whether a label that an object uses would be left behind,
+and give the repair SQL. A label gets a record when it is copied, added or renamed. A label of an earlier release has none until then, and its stop has no repair SQL, because an operator may already have renamed it and reused its name.
+
+**A resync** reads which columns have a record in the table or its partition tree, for any table of the publisher. Any other column is the subscriber's own. `ReplacePublisher` keeps that fact and the former order of the columns until the copy ends.
+
+**An attached table** gets its final column names in the `Members` of its root's change. The plan was to put them into the table's departure, but such a table does not depart: its rows stay in the slice under the root's name.
+
+This replaced `requireNoRestoredExchange`, `requireNoRestoredRename`, `hasPredecessorRecords`, and `ListMissedRenames` with its rule for OID wraparound. The matching by name stays, because `adopt` and old dumps need it.
+
+## What failed
+
+- The first version recorded the names only in the monitor, with a pause of 50 times the query's duration. Two tests that kill the applier after `ADD COLUMN` lost their records. An entry now inserts the names in its own transaction,
+  and the monitor only follows local DDL.
+- With the check for subscriber-only columns first, a shifted record of 0.3.0 made a replicated column look like one, and the repair SQL would have renamed it. The check of the records now comes first.
+- A label's stop in the stream had no repair SQL, because the columns of the changed table itself counted as other users of the type.
+
+## What cannot be proved
+
+| Case | Why | Behavior |
+|---|---|---|
+| The publisher is restored, and has renamed columns | `RENAME a TO b` and `DROP a, ADD b` leave the same dump if `a` is last. | `ListUnprovenColumns` returns the names that only a rename or a replacement can explain. The subscription stops if an object reads one. |
+| The subscriber's columns change between the applier's stop and the dump | An exchange of the last two names and a replacement of the first of them leave the same dump. | The table is unbound. If it still has all names, a later rename of a column that an object reads stops. |
+| Release 0.3.0 or earlier wrote the records | A data-only restore into a table with the same OID leaves no trace. | The records are verified against the baseline. Until then, DDL or a `resync` stops if a published name has a lower attnum than its record. |

@@ -1,0 +1,26 @@
+package compat_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+)
+
+func (s *scenario) restoreSubscriber(ctx context.Context, dumpArguments []string) error {
+	subscriber := s.top.Subscribers[0]
+	dumps := [][]string{dumpArguments}
+	if slices.Contains(dumpArguments, "--data-only") {
+		dumps = slices.Insert(dumps, 0, []string{"--schema-only"})
+	}
+	restoreArguments := []string{subscriber.GetDSN(), "--set", "ON_ERROR_STOP=1", "--command", "DROP SCHEMA public, pgfanout CASCADE; CREATE SCHEMA public"}
+	for index, arguments := range dumps {
+		path := filepath.Join(subscriber.Server.Directory, fmt.Sprintf("dump_%d.sql", index))
+		if _, err := subscriber.Server.RunProgram(ctx, "pg_dump", slices.Concat(arguments, []string{"--file", path, subscriber.GetDSN()})...); err != nil {
+			return err
+		}
+		restoreArguments = append(restoreArguments, "--file", path)
+	}
+	_, err := subscriber.Server.RunProgram(ctx, "psql", restoreArguments...)
+	return err
+}
