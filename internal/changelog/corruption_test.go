@@ -93,7 +93,7 @@ func TestDamagedManifest(t *testing.T) {
 	}
 	_, err := openAfterIncrement(22, manifestCopySize+22)
 	requireErrorIs(t, err, ErrCorrupt)
-	if _, err := openAfterIncrement(8, manifestCopySize+8); errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version 4") {
+	if _, err := openAfterIncrement(8, manifestCopySize+8); errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version 5") {
 		t.Fatalf("expected an error about the version, actual %v", err)
 	}
 }

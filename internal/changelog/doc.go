@@ -9,10 +9,10 @@
 // The latest heartbeat is kept beside the tail and in the manifest. It enters a block only when
 // another kind of entry follows it or the last segment must end, so an idle log does not grow.
 //
-// # Format, version 3
+// # Format, version 4
 //
 // A directory holds a manifest, segments and, from version 2, row files. Integers of fixed size are little-endian, and
-// checksums are CRC-32C.
+// checksums are CRC-32C. From version 4, a row can have an entry.ToastReference.
 //
 // The log is one sequence of blocks, and a block's offset counts all bytes before it, including
 // deleted ones. A segment is a range of whole blocks in a file named OFFSET-LSN.segment, both in

@@ -17,7 +17,7 @@ import (
 const (
 	manifestName       = "manifest"
 	manifestMagic      = "PGFANLOG"
-	formatVersion      = 3
+	formatVersion      = 4
 	manifestHeaderSize = 20
 	manifestCopySize   = 4096
 )

@@ -16,6 +16,7 @@ import (
 type rowEncoder struct {
 	transactions *transactionStore // has the TOAST values
 	cursor       *wal.Cursor       // read only
+	observer     ToastObserver     // may be nil
 
 	// The remaining fields are reused for each row.
 	rowSizeLimit int
@@ -30,7 +31,7 @@ func (e *rowEncoder) encodeRow(t *transaction, relation *catalog.Relation, chang
 	message := entry.StartRow(e.message[:0], change.kind, relation.Table.ID)
 	switch {
 	case change.old != nil:
-		if message, err = e.appendTuple(message, t, relation, change.old, false); err != nil {
+		if message, err = e.appendTuple(message, t, relation, change.old, unchangedInvalid); err != nil {
 			return err
 		}
 	case change.kind != entry.MessageDelete:
@@ -45,7 +46,7 @@ func (e *rowEncoder) encodeRow(t *transaction, relation *catalog.Relation, chang
 		entry.FinishOldTuple(message, 0)
 	}
 	if change.kind != entry.MessageDelete {
-		if message, err = e.appendTuple(message, t, relation, change.new, change.kind == entry.MessageUpdate); err != nil {
+		if message, err = e.appendTuple(message, t, relation, change.new, getUnchangedForm(change, relation.Table)); err != nil {
 			return err
 		}
 	}
@@ -60,9 +61,29 @@ func (e *rowEncoder) newRowSizeError(size int) error {
 	return failure.New(failure.CodeRowTooLarge, "the row change at %s has at least %d bytes: the limit is %d", e.cursor.PreviousLSN, size, e.rowSizeLimit)
 }
 
-// appendTuple appends the entry.Tuple of a logged tuple. If allowsUnchanged, a TOAST pointer whose
-// chunks are not in the transaction stands for an unchanged value.
-func (e *rowEncoder) appendTuple(dst []byte, t *transaction, relation *catalog.Relation, tuple wal.Tuple, allowsUnchanged bool) ([]byte, error) {
+// unchangedForm is the encoding of a TOAST pointer whose chunks are not in the transaction.
+type unchangedForm uint8
+
+const (
+	unchangedInvalid unchangedForm = iota
+	unchangedTag
+	unchangedReference // outside the replica identity, whose values are in the old tuple
+)
+
+// getUnchangedForm returns the form for the new tuple of a change. Only an UPDATE of the replica identity can cross a row filter.
+func getUnchangedForm(change *rowChange, table *schema.Table) unchangedForm {
+	switch {
+	case change.kind != entry.MessageUpdate:
+		return unchangedInvalid
+	case change.old != nil && table.Identity == schema.IdentityKey:
+		return unchangedReference
+	default:
+		return unchangedTag
+	}
+}
+
+// appendTuple appends the entry.Tuple of a logged tuple.
+func (e *rowEncoder) appendTuple(dst []byte, t *transaction, relation *catalog.Relation, tuple wal.Tuple, unchanged unchangedForm) ([]byte, error) {
 	var reader datum.TupleReader
 	if err := reader.ResetLogged(tuple); err != nil {
 		return nil, err
@@ -82,7 +103,7 @@ func (e *rowEncoder) appendTuple(dst []byte, t *transaction, relation *catalog.R
 		case form == datum.FormAbsent:
 			dst, err = appendMissing(dst, attribute.AbsentValue, e.rowSizeLimit)
 		default:
-			dst, err = e.appendToasted(dst, t, attribute, data, form, allowsUnchanged)
+			dst, err = e.appendToasted(dst, t, relation.Table, attribute, data, form, unchanged)
 		}
 		if err != nil {
 			if errors.Is(err, datum.ErrTooLarge) && !failure.HasCode(err, failure.CodeRowTooLarge) {
@@ -116,17 +137,28 @@ func appendConverted(dst []byte, attribute *catalog.Attribute, data []byte, maxS
 }
 
 // appendToasted appends a value that is compressed or stored out of line.
-func (e *rowEncoder) appendToasted(dst []byte, t *transaction, attribute *catalog.Attribute, data []byte, form datum.Form, allowsUnchanged bool) (_ []byte, err error) {
+func (e *rowEncoder) appendToasted(dst []byte, t *transaction, table *schema.Table, attribute *catalog.Attribute, data []byte, form datum.Form,
+	unchanged unchangedForm,
+) (_ []byte, err error) {
+	var pointer datum.ToastPointer
 	if form == datum.FormExternal {
-		if data, form, err = e.readToastValue(t, data); err != nil {
+		if pointer, err = datum.ParseToastPointer(data); err == nil {
+			data, form, err = e.readToastValue(t, pointer)
+		}
+		if err != nil {
 			return nil, err
+		}
+		if form != datum.FormExternal && e.observer != nil {
+			e.observer.ObserveValue(table.OID, e.cursor.PreviousLSN, pointer, data)
 		}
 	}
 	switch {
-	case form == datum.FormExternal && allowsUnchanged:
-		return entry.AppendUnchanged(dst), nil
-	case form == datum.FormExternal:
+	case form == datum.FormExternal && unchanged == unchangedInvalid:
 		return nil, errors.New("WAL lacks the chunks of its TOAST value")
+	case form == datum.FormExternal && unchanged == unchangedReference && !table.Columns[attribute.ColumnIndex].IsKey:
+		return e.appendReference(dst, t, table, pointer), nil
+	case form == datum.FormExternal:
+		return entry.AppendUnchanged(dst), nil
 	case len(dst)+datum.GetRawSize(data, form) > e.rowSizeLimit:
 		return nil, e.newRowSizeError(len(dst) + datum.GetRawSize(data, form))
 	case form == datum.FormCompressed:
@@ -138,6 +170,16 @@ func (e *rowEncoder) appendToasted(dst []byte, t *transaction, attribute *catalo
 	}
 	e.releaseValueMemory() // data is now the only reference to a large value
 	return appendConverted(e.transactions.growRowBuffer(dst, len(data)), attribute, data, e.rowSizeLimit)
+}
+
+func (e *rowEncoder) appendReference(dst []byte, t *transaction, table *schema.Table, pointer datum.ToastPointer) []byte {
+	reference := entry.ToastReference{
+		RecordLSN: e.cursor.PreviousLSN, RelationOID: pointer.RelationOID, ValueOID: pointer.ValueOID, RawSize: pointer.RawSize, StoredSize: pointer.StoredSize,
+	}
+	if e.observer != nil {
+		e.observer.ObserveReference(table.OID, t.xid, reference)
+	}
+	return entry.AppendToastReference(dst, reference)
 }
 
 // encodeFailure returns the Failure message that replaces a change of the current record. It has an

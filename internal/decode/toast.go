@@ -67,11 +67,7 @@ func parseToastChunk(tuple wal.Tuple) (oid pg.OID, sequence uint32, data []byte,
 
 // readToastValue returns the stored form of the value that a TOAST pointer refers to, which is valid
 // until the next call. The form is FormExternal if the value's chunks do not precede the row.
-func (e *rowEncoder) readToastValue(t *transaction, encodedPointer []byte) ([]byte, datum.Form, error) {
-	pointer, err := datum.ParseToastPointer(encodedPointer)
-	if err != nil {
-		return nil, 0, err
-	}
+func (e *rowEncoder) readToastValue(t *transaction, pointer datum.ToastPointer) (_ []byte, _ datum.Form, err error) {
 	for _, value := range slices.Backward(t.toastValues) {
 		if value.oid != pointer.ValueOID {
 			continue

@@ -2,6 +2,7 @@ package publication
 
 import (
 	"errors"
+	"slices"
 
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -21,12 +22,28 @@ func (f *Filter) appendEnteringRow(dst []byte, r *route, row entry.Row) ([]byte,
 	if err := f.mergedTuple.Split(r.values); err != nil {
 		return dst, err
 	}
-	for index, inputIndex := range r.inputIndexes {
-		if r.values[inputIndex].IsUnchanged() && !f.TracksRows {
-			return f.replaceIncompleteRow(dst, r, r.output.Columns[index].Name)
-		}
+	index := slices.IndexFunc(r.inputIndexes, func(inputIndex int) bool { return r.values[inputIndex].IsUnchanged() })
+	if index < 0 || f.TracksRows {
+		return f.appendRow(dst, r, entry.MessageInsert, entry.Row{New: f.mergedTuple})
 	}
-	return f.appendRow(dst, r, entry.MessageInsert, entry.Row{New: f.mergedTuple})
+	dst, err := f.appendCompletedRow(dst, r)
+	if errors.Is(err, ErrMissingValue) {
+		return f.replaceIncompleteRow(dst, r, r.output.Columns[index].Name)
+	}
+	return dst, err
+}
+
+// appendCompletedRow appends an Insert of mergedTuple with the values that WAL lacks, or returns ErrMissingValue.
+func (f *Filter) appendCompletedRow(dst []byte, r *route) ([]byte, error) {
+	if f.EntryReader == nil {
+		return dst, ErrMissingValue
+	}
+	dst = f.defineOutput(dst, r)
+	output, err := f.appendRow(nil, r, entry.MessageInsert, entry.Row{New: f.mergedTuple})
+	if err != nil || len(output) == 0 || entry.Message(output).GetKind() != entry.MessageInsert {
+		return append(dst, output...), err // another value has failed
+	}
+	return f.EntryReader.CompleteRow(dst, f.getHeader().XID, r.output, output)
 }
 
 // replaceIncompleteRow requires a copy in place of an entering row that lacks the value of column.

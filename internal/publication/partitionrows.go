@@ -13,13 +13,16 @@ import (
 // An entry's DDL precedes its rows, but a table's rows belong to a published root only between its ATTACH and its
 // removal. Where that matters, the filter reads ahead in the open entry.
 
-// EntryReader gives a filter a second view of its open entry.
+// EntryReader gives a filter what the messages that it has received do not tell about its open entry.
 type EntryReader interface {
 	// ReadContents passes the messages between Begin and End to visit; for a verdict, those of its Prepare entry.
 	// It returns ErrMissingRows if the log no longer has that.
 	ReadContents(header entry.Header, visit func(entry.Message) error) error
 	// FlushOutput may consume the filter's output so far, and returns what remains.
 	FlushOutput(dst []byte) ([]byte, error)
+	// CompleteRow appends insert, a message of table in the transaction xid, with the data of its unchanged TOAST values.
+	// It may consume the output, like FlushOutput. With ErrMissingValue, it returns dst.
+	CompleteRow(dst []byte, xid pg.XID, table *schema.Table, insert entry.Message) ([]byte, error)
 	// WaitForVerdict reports whether the log has the verdict of a Prepare entry, after a short wait for it.
 	WaitForVerdict(prepareLSN pg.LSN) bool
 }

@@ -60,7 +60,7 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 		floor := log.GetFloorAt(m.store.LimitFloor(log.GetFloorAt(deleteBefore)))
 		m.slots.SaveLocalCopy(floor)
 		if deleteErr := log.DeleteBefore(floor); !errors.Is(deleteErr, changelog.ErrClosed) {
-			err = errors.Join(err, deleteErr)
+			err = errors.Join(err, deleteErr, m.deleteToastValues(log))
 		}
 		return err
 	}))

@@ -65,6 +65,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	w.writeGauge("pgfanout_relay_oldest_prepared_age_seconds", "The age of the publisher's oldest prepared transaction, or 0.", time.Duration(c.relay.oldestPreparedAge.Load()).Seconds())
 	w.writeGauge("pgfanout_relay_buffered_bytes", "The changes of open transactions that are in memory.", float64(statistics.BufferedBytes))
 	w.writeGauge("pgfanout_relay_spill_file_bytes", "The size of the spill files.", float64(statistics.SpillFileBytes))
+	writeToastMetrics(w, c.relay.toastValues.GetStatistics())
 	for index := range status.Slots {
 		current := &status.Slots[index]
 		if local.State != protocol.RelayStreaming && (current.State == protocol.StateStreaming || current.State == protocol.StateCopying) {

@@ -113,6 +113,14 @@ func (p *replicator) finishRebuild() error {
 	return p.openStore()
 }
 
+// clearData is datastore.Store.Clear for the whole data directory.
+func (p *replicator) clearData(primary hosts.Primary, bootstrapID int64) error {
+	if err := p.discardToastValues(primary, 0); err != nil {
+		return err
+	}
+	return p.store.Clear(primary, bootstrapID)
+}
+
 func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, previous publisher.Claim) error {
 	claim := publisher.Claim{BootstrapID: 1 + rand.Int64N(math.MaxInt64), Relay: p.name}
 	if err := p.replaceClaim(ctx, previous, claim); err != nil {
@@ -123,7 +131,7 @@ func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, p
 		p.logger.Error("no relay can continue, so all slots are lost", "reason", p.unusableErr)
 	}
 	p.logger.Info("loading the publisher's catalog")
-	if err := p.store.Clear(primary, claim.BootstrapID); err != nil {
+	if err := p.clearData(primary, claim.BootstrapID); err != nil {
 		return err
 	}
 	loaded, err := p.loadCatalog(ctx, primary)
@@ -185,7 +193,7 @@ func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, sourc
 	p.logger.Info("copying the data of a peer", "peer", source.Name, "log_size", source.Status.LogSize, "reason", p.unusableErr)
 	// Data of this bootstrap and history stays until the copy is complete, in case the peer fails.
 	if p.store.GetMetadata().BootstrapID != source.Status.BootstrapID || !p.store.IsFollowing(primary) {
-		if err := p.store.Clear(primary, source.Status.BootstrapID); err != nil {
+		if err := p.clearData(primary, source.Status.BootstrapID); err != nil {
 			return err
 		}
 	}

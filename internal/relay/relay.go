@@ -34,6 +34,7 @@ import (
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/slotstore"
 	"pgfanout/internal/relay/stream"
+	"pgfanout/internal/relay/toast"
 )
 
 // pollInterval is the interval of the background tasks that read files, peers and slots.
@@ -62,6 +63,7 @@ type relay struct {
 	refusals refusalRegistry
 
 	copyResources *stream.CopyResources
+	toastValues   *toast.Values
 
 	historyChecker
 	supervisor streamSupervisor
@@ -129,6 +131,7 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 		return nil, err
 	}
 	r.slots = slotstore.New(r.hosts, r.store, filesystem, filepath.Join(settings.DataDirectory, slotsFile), logger)
+	r.toastValues = toast.New(toast.Options{FS: filesystem, DataDirectory: settings.DataDirectory, Logger: logger, GetPrimary: r.getFollowedPrimary})
 	r.historyChecker = historyChecker{store: r.store, slots: r.slots, hosts: r.hosts, health: &r.health}
 	r.supervisor = streamSupervisor{config: watcher, slots: r.slots, peers: r.peers, streams: &r.streams, health: &r.health, hosts: r.hosts, store: r.store}
 	return r, nil
@@ -154,6 +157,7 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	defer r.peers.Close()
 	defer r.hosts.Close()
 	defer r.store.Close()
+	defer r.toastValues.Close()
 	replication := newReplicator(r)
 	maintenance := &maintainer{relay: r}
 	r.logger.Info("relay started", "address", listener.Addr().String(), "data_directory", r.settings.DataDirectory)

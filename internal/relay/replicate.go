@@ -178,6 +178,9 @@ func (p *replicator) attemptReplication(ctx context.Context) error {
 // followPrimary removes the data that is not part of the primary's WAL.
 func (p *replicator) followPrimary(ctx context.Context, primary hosts.Primary) error {
 	forkLSN, err := p.store.FindFork(primary, func(expected wal.Fingerprint) (bool, error) { return ingest.MatchFingerprint(ctx, primary, expected) })
+	if err == nil {
+		err = p.discardToastValues(primary, min(forkLSN, p.store.GetLog().GetEnd().LSN))
+	}
 	if err != nil {
 		return err
 	}
@@ -277,6 +280,7 @@ func (p *replicator) ingestWAL(ctx context.Context, inspected inspection) error 
 		return nil
 	})
 	defer stop()
+	defer p.collectToastValues(ctx, primary)()
 	err := ingest.Run(ctx, ingest.Options{
 		Store: p.store, Hosts: p.hosts, Primary: primary, CountStreams: p.streams.countStreams, SyncUntilLSN: p.syncUntilLSN,
 		OwnFileNodes: inspected.ownFileNodes, OnActivity: p.slots.RecordActivity, OnProgress: func(lsn pg.LSN) { p.decodedLSN.Store(uint64(lsn)) },

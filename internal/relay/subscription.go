@@ -110,7 +110,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 
 func (s *subscriptionStream) buildOptions() (stream.Options, error) {
 	options := stream.Options{
-		Log: s.log, Relay: s, Logger: s.logger.With("subscription", s.subscription.Name),
+		Log: s.log, Relay: s, ToastValues: s.toastValues, Logger: s.logger.With("subscription", s.subscription.Name),
 		IsTwoPhase: s.subscription.IsTwoPhase(), OnCorruption: s.health.recordCorruption,
 	}
 	var err error

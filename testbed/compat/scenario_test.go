@@ -33,6 +33,7 @@ const stepTimeout = time.Minute
 //	role NAME                                        selects the relay's role on the publisher
 //	start                                            starts the daemons that are not running
 //	start_relay                                      starts the relay, and waits until it decodes
+//	stop_relay                                       stops the relay with a checkpoint, so that it decodes no earlier WAL again
 //	restore_dump                                     runs the publisher's pg_dump --schema-only on the subscriber
 //	restore_subscriber [ARGUMENT...]                 replaces the subscriber's contents by their pg_dump; --data-only follows --schema-only
 //	kill relay|applier
@@ -147,6 +148,8 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 	case "start_relay":
 		topology.RequireNoError(s.t, s.top.Relays[0].Start())
 		return s.top.WaitUntilDecoded(ctx)
+	case "stop_relay":
+		return errors.Join(s.top.WaitUntilDecoded(ctx), s.top.Relays[0].Stop(ctx))
 	case "restore_dump":
 		dump, err := s.top.Publisher.Server.RunProgram(ctx, "pg_dump", "--schema-only", "--exclude-schema=pgfanout", s.top.Publisher.GetDSN())
 		if err != nil {

@@ -30,7 +30,7 @@ var isolatedOperations = []string{
 
 var allOperations = append([]string{
 	"increment_counter", "increment_counter", "increment_counter", "increment_counter", "increment_counter",
-	"write_document", "touch_document", "touch_document", "delete_document", "toggle_tag",
+	"write_document", "touch_document", "touch_document", "move_document", "delete_document", "toggle_tag",
 }, isolatedOperations...)
 
 // statement is SQL with its parameters.
@@ -55,7 +55,7 @@ func (p *plan) add(sql string, arguments ...any) {
 }
 
 func (p *plan) addOperation(random *rand.Rand, name string) {
-	if name == "move_account" {
+	if name == "move_account" || name == "move_document" {
 		p.region = BothRegions
 	}
 	p.add("SELECT history.run_operation($1, $2, $3)", name, int16(p.drawRegion(random)), random.Int32())

@@ -83,6 +83,9 @@ BEGIN
         ON CONFLICT (id, region) DO UPDATE SET body = excluded.body;
     WHEN 'touch_document' THEN
         UPDATE history.document SET version = version + 1 WHERE id = p_value % 8 AND region = p_region;
+    WHEN 'move_document' THEN
+        DELETE FROM history.document WHERE id = p_value % 8 AND region = 3 - p_region;
+        UPDATE history.document SET region = 3 - p_region WHERE id = p_value % 8 AND region = p_region;
     WHEN 'delete_document' THEN
         DELETE FROM history.document WHERE id = p_value % 8 AND region = p_region;
     WHEN 'toggle_tag' THEN

@@ -53,7 +53,7 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 
 // checkStoredRows runs the checks that lock the table, or reports who prevents that.
 func (c *checker) checkStoredRows(ctx context.Context, target *publication.Table) error {
-	err := errors.Join(c.checkReadAccess(ctx, target), c.checkOmittedPartitions(ctx, target))
+	err := errors.Join(c.checkReadAccess(ctx, target), c.checkToastAccess(ctx, target), c.checkOmittedPartitions(ctx, target))
 	if !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		return err
 	}

@@ -29,7 +29,7 @@ type Tuple []byte
 
 // Value is one encoded column: a varint tag, then the data. Tag 0 is NULL, tag 1 is an unchanged
 // TOAST value, and any other tag is the length of the data plus 2. The data is in PostgreSQL's
-// binary send format, with the publisher's encoding and type OIDs.
+// binary send format, with the publisher's encoding and type OIDs. A ToastReference is another form of tag 1.
 type Value []byte
 
 const (
@@ -76,13 +76,15 @@ func finishLongValue(dst []byte, start int) []byte {
 func (v Value) IsNull() bool { return v[0] == tagNull }
 
 // IsUnchanged reports whether the value is an unchanged TOAST value.
-func (v Value) IsUnchanged() bool { return v[0] == tagUnchanged }
+func (v Value) IsUnchanged() bool { return v[0] == tagUnchanged || v.isToastReference() }
 
 // GetData returns the data, which is empty for a NULL or unchanged value.
 func (v Value) GetData() []byte {
 	tagSize := 1
-	for v[tagSize-1] >= 0x80 {
-		tagSize++
+	for ; v[tagSize-1] >= 0x80; tagSize++ {
+		if v.isToastReference() {
+			return nil
+		}
 	}
 	return v[tagSize:]
 }
@@ -98,6 +100,8 @@ func (t Tuple) CutValue() (value Value, rest Tuple, err error) {
 	} else if tag, tagSize := binary.Uvarint(t); tagSize > 0 && tag >= 0x80 && tag-tagData <= uint64(len(t)-tagSize) {
 		end := tagSize + int(tag-tagData)
 		return Value(t[:end]), t[end:], nil
+	} else if len(t) >= toastReferenceSize && Value(t).isToastReference() {
+		return Value(t[:toastReferenceSize]), t[toastReferenceSize:], nil
 	}
 	return nil, nil, errMalformedTuple
 }

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/publication"
 )
 
 const (
@@ -186,12 +184,8 @@ func (r *rangeReader) readChangedKeys(ctx context.Context, extractor *keyExtract
 		return err
 	}
 	s := r.snapshot
-	err := s.planner.readMissingChanges(ctx, r.table.staged.snapshot, s.Plan.Snapshot.End.LSN, s.state, []schema.TableName{extractor.table.Name},
+	return s.planner.readMissingKeys(ctx, r.table.staged.snapshot, s.Plan.Snapshot.End.LSN, s.state, extractor.table.Name,
 		func(messages []byte) error { return entry.ForEachMessage(messages, visitMessage) })
-	if errors.Is(err, publication.ErrMissingValue) {
-		return errNotRefreshable
-	}
-	return err
 }
 
 // sendRowsByKey compares keys as bytes, because the operator = can match one row to keys of two calls.

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 
 	"pgfanout/internal/base/pg"
@@ -10,6 +11,7 @@ import (
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/relay/toast"
 )
 
 // entryReader implements publication.EntryReader.
@@ -17,10 +19,14 @@ type entryReader struct {
 	ctx    context.Context
 	log    logSource
 	output messageHandler
+
+	toastValues   *toast.Values
+	beginLargeRow LargeRowHook // may be nil
+	logger        *slog.Logger
 }
 
 func (o *Options) newEntryReader(ctx context.Context, output messageHandler) entryReader {
-	return entryReader{ctx: ctx, log: logSource{Log: o.Log}, output: output}
+	return entryReader{ctx: ctx, log: logSource{Log: o.Log}, output: output, toastValues: o.ToastValues, beginLargeRow: o.BeginLargeRow, logger: o.Logger}
 }
 
 // connectFilter completes a filter whose output, which it passes to output, is for an applier.

@@ -104,7 +104,13 @@ func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, sn
 	if err = sendChanges(plan.isInSnapshot, finder.newVersionDeleter(w.Publications, selected.state, names, next)); err != nil {
 		return err
 	}
-	return sendChanges(plan.isRepeated, newFilterHandler(publication.NewFixedFilter(w.Publications, selected.state, names), newUnwrapper(next)))
+	filter := publication.NewFixedFilter(w.Publications, selected.state, names)
+	filter.EntryReader = w.newEntryReader(ctx, newUnwrapper(next))
+	err = sendChanges(plan.isRepeated, newFilterHandler(filter, newUnwrapper(next)))
+	if errors.Is(err, publication.ErrMissingValue) { // no later snapshot has a kept row either
+		return failure.New(failure.CodeCopyRequired, "%v", err)
+	}
+	return err
 }
 
 // getOmissionLSN returns the LSN from which the stream has omitted changes for the pending copies.

@@ -202,12 +202,24 @@ func (p *copyPlanner) readMissingChanges(ctx context.Context, snapshot *protocol
 	state *schema.State, names []schema.TableName, next messageHandler,
 ) error {
 	filter := publication.NewFixedFilter(p.Publications, state, names)
-	output := newUnwrapper(next)
-	filter.EntryReader = p.newEntryReader(ctx, output)
+	filter.EntryReader = p.newEntryReader(ctx, newUnwrapper(next))
+	return p.filterMissingChanges(ctx, snapshot, endLSN, filter, next)
+}
+
+// readMissingKeys is readMissingChanges for a consumer that reads only the replica identity.
+func (p *copyPlanner) readMissingKeys(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN,
+	state *schema.State, name schema.TableName, next messageHandler,
+) error {
+	filter := publication.NewFixedFilter(p.Publications, state, []schema.TableName{name})
+	filter.EntryReader = keyReader{p.newEntryReader(ctx, newUnwrapper(next))}
+	return p.filterMissingChanges(ctx, snapshot, endLSN, filter, next)
+}
+
+func (p *copyPlanner) filterMissingChanges(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN, filter *publication.Filter, next messageHandler) error {
 	// The staged rows already have the added columns.
 	changes := newMessageFilter(func(message entry.Message) (bool, error) {
 		return message.GetKind() != entry.MessageFill, nil
-	}, newFilterHandler(filter, output))
+	}, newFilterHandler(filter, newUnwrapper(next)))
 	selectMissing := newSelector(func(header *entry.Header) bool { return lacksEntry(snapshot, header) },
 		newResolver(ctx, p.getLogSource(), changes))
 	return readRange(ctx, p.getLogSource(), snapshot.OldestActiveLSN, endLSN, selectMissing)

@@ -30,6 +30,7 @@ import (
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/toast"
 )
 
 // Relay is what a stream needs from its relay.
@@ -53,6 +54,7 @@ type Relay interface {
 type Options struct {
 	Log              *changelog.Log
 	Relay            Relay
+	ToastValues      *toast.Values
 	Logger           *slog.Logger
 	Publications     []string // in the server encoding
 	IsTwoPhase       bool
