@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"pgfanout/internal/protocol"
@@ -62,13 +63,24 @@ func passRetentionLimits(t *testing.T, top *topology.Topology) {
 			waitForQuery(t, top.Publisher, "true", fmt.Sprintf("SELECT min(restart_lsn) > '%s' FROM pgfanout.slots", preparedLSN))
 		}
 		insertItems(t, top.Publisher, 10)
-		for _, subscriber := range top.Subscribers {
-			waitForConfirmation(t, top, subscriber)
-		}
+		waitForReportedConfirmations(t, top)
 	}
 	waitForStatus(t, top.Relays[0], "a freed log", func(status *protocol.Status) bool {
 		return top.Keys["max_log_size"] == nil || status.Relay.FloorLSN > preparedLSN
 	})
+}
+
+// waitForReportedConfirmations waits until all appliers have confirmed the current position, and pgfanout.slots has all that the relay
+// writes without a delay. It delays an advance below 256 KiB by a quarter of the age of the oldest prepared transaction, so the duration of
+// repeated calls of waitForConfirmation would grow exponentially.
+func waitForReportedConfirmations(t *testing.T, top *topology.Topology) {
+	t.Helper()
+	lsn := markPosition(t, top)
+	waitForStatus(t, top.Relays[0], "reports that confirm "+lsn.String(), func(status *protocol.Status) bool {
+		return len(status.Slots) == len(top.Subscribers) &&
+			!slices.ContainsFunc(status.Slots, func(slot protocol.SlotStatus) bool { return slot.Report == nil || slot.Report.ConfirmedLSN < lsn })
+	})
+	waitForQuery(t, top.Publisher, "true", fmt.Sprintf("SELECT '%s' - min(confirmed_lsn) < 256 * 1024 FROM pgfanout.slots", lsn))
 }
 
 // newForeignPrepareOptions has a low value for limitKey, and a table that is only in another publication than the subscribers'.

@@ -2,7 +2,6 @@ package faults
 
 import (
 	"errors"
-	"os"
 	"regexp"
 	"slices"
 	"testing"
@@ -10,6 +9,7 @@ import (
 
 	"pgfanout/testbed/history"
 	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
 )
 
 func TestCampaignFindsNoViolation(t *testing.T) {
@@ -20,7 +20,7 @@ func TestCampaignFindsNoViolation(t *testing.T) {
 		Features: []history.Feature{
 			FeatureOptions, FeatureSettings, FeatureWaits, history.FeaturePartitionKeys, history.FeatureParallelWorkers, history.FeatureUnsupportedTypes,
 		},
-		OutputDirectory: createOutputDirectory(t), Log: t.Output(),
+		OutputDirectory: topology.CreateOutputDirectory(t), Log: t.Output(),
 	})
 	t.Log(result)
 	if err != nil {
@@ -41,25 +41,9 @@ func TestFailedCampaignChecksFinalState(t *testing.T) {
 	defer func() { faultInjections = original }()
 	faultInjections = append(slices.Clone(original), injection{"failing-fault", 1, func(*actor) error { return injectedErr }})
 	result, err := Run(t.Context(), Options{
-		Seed: 1, FaultCount: 1, RelayCount: 1, Rate: 100, ClientCount: 2, Only: regexp.MustCompile("failing-fault"), OutputDirectory: createOutputDirectory(t), Log: t.Output(),
+		Seed: 1, FaultCount: 1, RelayCount: 1, Rate: 100, ClientCount: 2, Only: regexp.MustCompile("failing-fault"), OutputDirectory: topology.CreateOutputDirectory(t), Log: t.Output(),
 	})
 	if !errors.Is(err, injectedErr) || !result.IsFinalStateChecked || result.History.GetError() != nil {
 		t.Fatalf("expected the injected failure and a checked final state without violations, actual %v and\n%s", err, result)
 	}
-}
-
-// createOutputDirectory returns a directory that outlasts a failed test, because the failure may not repeat.
-func createOutputDirectory(t *testing.T) string {
-	directory, err := os.MkdirTemp("", "pgfanout-faults-")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Log("the record and the logs are in", directory)
-		} else if err := os.RemoveAll(directory); err != nil {
-			t.Error(err)
-		}
-	})
-	return directory
 }

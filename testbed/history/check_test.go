@@ -28,13 +28,16 @@ func startRecorder(t *testing.T, features ...Feature) (*topology.Topology, *Reco
 	return top, recorder
 }
 
-func finishAfter(t *testing.T, recorder *Recorder, transactionCount int) *Record {
+// finishAfter saves the record in a directory that a failed test keeps, because no two recordings are equal.
+func finishAfter(t *testing.T, recorder *Recorder, transactionCount int) (record *Record, directory string) {
 	for !recorder.HasReached(0, transactionCount) {
 		topology.RequireNoError(t, task.Sleep(t.Context(), retryInterval))
 	}
 	record, err := recorder.Finish(t.Context(), topology.DefaultTimeout)
 	topology.RequireNoError(t, err)
-	return record
+	directory = topology.CreateOutputDirectory(t)
+	topology.RequireNoError(t, record.Save(directory))
+	return record, directory
 }
 
 func requireViolation(t *testing.T, record *Record, expected Kind) {
@@ -259,15 +262,13 @@ var plantedViolations = []struct {
 func TestCheckReportsViolationsPlantedInRecord(t *testing.T) {
 	t.Parallel()
 	_, recorder := startRecorder(t, slices.DeleteFunc(slices.Clone(Features), func(feature Feature) bool { return feature == FeatureOpenTransactions })...)
-	record := finishAfter(t, recorder, 2500)
-	directory := t.TempDir()
+	record, directory := finishAfter(t, recorder, 2500)
 	if result := Check(record); result.GetError() != nil || result.ChecksumCount == 0 || result.VerdictCount == 0 || result.CombinedCount == 0 {
 		t.Fatalf("expected evidence and no violation, actual:\n%s", result)
 	}
 	if lag := FormatLag(record, time.Second); !strings.Contains(lag, "\nall\t") || strings.Contains(lag, "NaN") {
 		t.Errorf("expected a lag for every interval, actual:\n%s", lag)
 	}
-	topology.RequireNoError(t, record.Save(directory))
 	for _, test := range plantedViolations {
 		t.Run(test.name, func(t *testing.T) {
 			record, err := LoadRecord(directory)
@@ -301,7 +302,7 @@ func TestCheckReportsViolationsPlantedInSubscriber(t *testing.T) {
 	top.Subscribers[0].MustExec(t, "INSERT INTO history.tag VALUES (1, -1)")
 	id, err := recorder.CommitMarker(t.Context())
 	topology.RequireNoError(t, err)
-	record := finishAfter(t, recorder, id+2000)
+	record, _ := finishAfter(t, recorder, id+2000)
 	for _, expected := range []Kind{KindLost, KindDuplicated, KindPartial, KindWrongRows} {
 		requireViolation(t, record, expected)
 	}

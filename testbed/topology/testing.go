@@ -3,6 +3,7 @@ package topology
 import (
 	"context"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"testing"
@@ -64,6 +65,22 @@ func dumpBeforeDeadline(t testing.TB, top *Topology) {
 		timer := time.AfterFunc(time.Until(deadline)-time.Second, func() { fmt.Printf("%s is about to exceed -timeout\n%s", t.Name(), top.DumpState()) })
 		t.Cleanup(func() { timer.Stop() })
 	}
+}
+
+// CreateOutputDirectory returns a directory that outlasts a failed test, because the failure may not repeat.
+func CreateOutputDirectory(t testing.TB) string {
+	directory, err := os.MkdirTemp("", "pgfanout-output-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the output is in", directory)
+		} else if err := os.RemoveAll(directory); err != nil {
+			t.Error(err)
+		}
+	})
+	return directory
 }
 
 // StartForTest is CreateForTest followed by StartDaemons.
