@@ -72,6 +72,7 @@ func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err 
 		return err
 	}
 	t.prepareLSN = header.LSN
+	d.extendVersion1Range(t, header)
 	t.gid = append(t.gid[:0], d.transactionEnd.GID...)
 	t.isIncomplete = d.gap != noGap
 	t.lacksOrigins = t.lacksOrigins || d.logLacksOrigins && header.EndLSN <= d.logEndLSN
@@ -98,7 +99,7 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 	var change *schema.Change
 	if header.Kind == entry.CommitPrepared {
 		d.completeVersion1Bounds(t)
-		change = d.entries.commitCatalog(t)
+		change = d.mirror.AddUnannouncedAncestors(d.entries.commitCatalog(t))
 		d.adaptToVersion1Prepare(t, change)
 	} else {
 		d.mirror.Discard(t.xid)

@@ -89,9 +89,12 @@ func (w *entryWriter) releaseTransaction(t *transaction, header *entry.Header, c
 // writePreparedSchema outputs the schema under which the rows of a Prepare entry are read. The Schema
 // message, which applies to all later entries, comes with the verdict.
 func (w *entryWriter) writePreparedSchema(t *transaction) error {
-	change := w.markDiscardedTables(t, w.mirror.Prepare(t.xid))
+	change := w.mirror.AddUnannouncedAncestors(w.markDiscardedTables(t, w.mirror.Prepare(t.xid)))
 	if change == nil {
 		return nil
+	}
+	if w.mirror.LacksBounds(t.xid) {
+		change.Created = nil // see Decoder.extendVersion1Range
 	}
 	return w.output.writeMessages(entry.AppendPreparedSchema(nil, change))
 }

@@ -49,6 +49,14 @@ func (d *Decoder) announceDefinitions(t *transaction, header *entry.Header, chan
 	return announced
 }
 
+// extendVersion1Range treats a PREPARE as one of version 1 if that has decoded a partition of t. No query sees the
+// bound before the verdict, so streams omit the rows of its table, and the verdict requires a copy.
+func (d *Decoder) extendVersion1Range(t *transaction, header *entry.Header) {
+	if d.mirror.LacksBounds(t.xid) {
+		d.version1EndLSN = max(d.version1EndLSN, header.EndLSN)
+	}
+}
+
 // adaptToVersion1Prepare makes subscribers copy the tables that t created or refilled if version 1 may have sent
 // its Prepare entry. That has no PreparedSchema message, so streams omitted the rows of those tables.
 func (d *Decoder) adaptToVersion1Prepare(t *transaction, change *schema.Change) {

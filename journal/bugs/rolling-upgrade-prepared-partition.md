@@ -19,5 +19,4 @@ commit is not visible within 10 s, the relay continues without them, and the ope
 
 **Cost.** One query for each verdict with a new partition. The relay reads the publisher's catalog once for each such transaction of 0.1.0.
 
-`VARIANT=idle` is still open. On a loaded machine it failed in 2 of 24 runs, both times at the PREPARE from the relay that was upgraded first.
-By reading, that relay announces the root's partition key with its first commit after the upgrade, and the variant passes only if such a commit precedes the PREPARE.
+`VARIANT=idle` also failed if the PREPARE preceded the relay's first commit after its upgrade; see [that fix](../decisions/incomplete-ddl-history.md#a-prepare-before-the-announcement).

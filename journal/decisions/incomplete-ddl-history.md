@@ -30,3 +30,22 @@ The position can precede the entry that announces the definitions, or await a co
 
 I expected the repair SQL to wait forever for a prepared transaction that only the stopped stream ends. It does not: the variant `prepared` of `upgrade/upgrade_keeps_missed_inheritance_change.sh`
 passes, because the recovery of each retry rolls back a prepared transaction for which DDL waits.
+
+## A PREPARE before the announcement
+
+The change log of 0.1.0 has no partition keys. An upgraded relay reads them, but announces them only with its first Commit entry. A PREPARE before that described a new partition
+below a root without a key, so the applier could not create the partition, and stopped at its first row.
+
+The script had failed in 2 of 24 runs. Locking the relays' tables, so that nothing commits, was not enough to make it fail: the upgraded relay decoded an earlier commit again, beyond the end of its log.
+With a checkpoint after the lock it fails. So does the simpler `upgrade/prepare_before_announcement_lacks_partition.sh`, whose transaction is prepared while the only relay is stopped.
+From 0.2.0, whose log has the keys, all its variants passed without a fix.
+
+| Option | Why not |
+|---|---|
+| Deliver every such transaction at its verdict, by a copy of no table (the first design) | Not built. It gives up a PREPARE that can be delivered exactly. |
+| Announce in an entry of its own before the PREPARE | Not built. The PREPARE can be the first record after the log's end, which leaves no LSN for that entry. |
+| Announce all definitions in the Prepare entry | Not built. The subscriber would alter unrelated tables in a transaction that can stay in doubt, or roll back. |
+| **Add the partitioned ancestors to the change of the PREPARE and its verdict** | Chosen. Three of the four failing variants then passed. |
+
+In the fourth, 0.1.0 had already decoded the `CREATE TABLE`, without the bound, and no query can see the bound before the commit. That PREPARE now omits the table's rows,
+and the existing path reads the bound at the verdict and copies the table. I first logged it without any schema, as 0.1.0 would have; the entry was then empty, and the subscriber lacked the GID.

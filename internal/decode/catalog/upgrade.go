@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -90,18 +91,24 @@ func (m *Mirror) CompleteDefinitions(ctx context.Context, conn *pgx.Conn) error 
 	return nil
 }
 
+// LacksBounds reports whether version 1 has decoded a partition of the open transaction xid, and so not its bound.
+func (m *Mirror) LacksBounds(xid pg.XID) bool {
+	open := m.transactions[xid]
+	return open != nil && slices.ContainsFunc(open.operations, lacksBound)
+}
+
+func lacksBound(logged operation) bool {
+	if logged.key.group.catalog != pgClass || logged.row == nil {
+		return false
+	}
+	class := logged.row.split()
+	return isUserTable(&class) && class.getBool(classIsPartition) && lacksFields(logged.row, pgClass)
+}
+
 // CompleteBounds reads by SQL the partition bounds of the pg_class rows that version 1 has decoded for the transaction xid.
 // It precedes Commit, and calls connect only if there are any. A table stays without a bound if it no longer exists or has another parent.
 func (m *Mirror) CompleteBounds(ctx context.Context, xid pg.XID, connect func() (*pgx.Conn, error)) error {
-	open := m.transactions[xid]
-	lacksBound := func(logged operation) bool {
-		if logged.key.group.catalog != pgClass || logged.row == nil {
-			return false
-		}
-		class := logged.row.split()
-		return isUserTable(&class) && class.getBool(classIsPartition) && lacksFields(logged.row, pgClass)
-	}
-	if open == nil || !slices.ContainsFunc(open.operations, lacksBound) {
+	if !m.LacksBounds(xid) {
 		return nil
 	}
 	conn, err := connect()
@@ -113,6 +120,7 @@ func (m *Mirror) CompleteBounds(ctx context.Context, xid pg.XID, connect func() 
 	if err = runInSnapshot(ctx, conn, func() (err error) { current, err = queryMirror(ctx, conn); return err }); err != nil {
 		return err
 	}
+	open := m.transactions[xid]
 	for index, logged := range open.operations {
 		parentKey := makeKey(pgInherits, logged.key.group.oid, 1)
 		if source := current.committed.getRow(logged.key); lacksBound(logged) && source != nil && slices.Equal(open.getRow(parentKey), current.committed.getRow(parentKey)) {
@@ -165,6 +173,26 @@ func completeFields(stored, source row, id catalogID) row {
 	completed, known := source.split(), stored.split()
 	copy(completed[:], known[:earlierFieldCounts[id]])
 	return completed.join(id)
+}
+
+// AddUnannouncedAncestors adds to the change of a prepared transaction, which may be nil, the partitioned tables above its
+// relations, if AnnounceDefinitions has yet to log their keys. Without the key, no subscriber can create a partition.
+func (m *Mirror) AddUnannouncedAncestors(change *schema.Change) *schema.Change {
+	if !m.hasUnannouncedDefinitions || change == nil {
+		return change
+	}
+	isListed := map[pg.OID]bool{}
+	for _, relation := range change.Relations {
+		isListed[relation.Table.OID] = true
+	}
+	for index := 0; index < len(change.Relations); index++ {
+		if oid := change.Relations[index].Parent; !isListed[oid] && isTable(m.committed.relations[oid]) {
+			isListed[oid] = true
+			change.Relations = append(change.Relations, m.committed.relations[oid].Relation)
+		}
+	}
+	slices.SortFunc(change.Relations, func(a, b schema.Relation) int { return cmp.Compare(a.Table.OID, b.Table.OID) })
+	return change
 }
 
 // AnnounceDefinitions adds all relations to the result of Commit, once after CompleteDefinitions.

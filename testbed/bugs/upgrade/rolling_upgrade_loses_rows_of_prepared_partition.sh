@@ -10,7 +10,7 @@
 #   (internal/decode/upgrade.go) covers only a PREPARE before the relay's own upgrade, and the applier's requirePreparedChanges
 #   requests no copy for a new partition.
 . "$(dirname "$0")/../lib.sh"
-start_servers
+start_servers autovacuum=off
 query_both "CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY RANGE (id)" "CREATE TABLE orders_1 PARTITION OF orders FOR VALUES FROM (0) TO (100)"
 query_publisher "INSERT INTO orders VALUES (1)" "CREATE PUBLICATION p FOR TABLE orders WITH (publish_via_partition_root = true)"
 write_monitored_config
@@ -21,11 +21,16 @@ has_prepare_entry() { "$1" dump --relay relay2 2>/dev/null | grep -q '"gid":"loa
 upgrade_relay() { stop_relay "$1"; : >"$1.log"; start_relay "$1"; wait_until 30 grep -q "receiving WAL" "$1.log" || fail_setup "upgrade of $1"; }
 
 stop_applier
+if [ "${VARIANT:-}" = idle ]; then # no relay can commit, and relay1 has passed every earlier commit
+  hold_locks "$PUBLISHER_PORT" holder "LOCK pgfanout.relays, pgfanout.slots IN SHARE MODE"
+  wait_for_checkpoint relay1
+fi
 PGFANOUT=$current_binary
 upgrade_relay relay1
 ! is_control || upgrade_relay relay2
 [ "${VARIANT:-}" = idle ] && ! is_control || query_publisher "UPDATE orders SET id = id"
 query_publisher "BEGIN; CREATE TABLE orders_2 PARTITION OF orders FOR VALUES FROM (100) TO (200); INSERT INTO orders VALUES (101); PREPARE TRANSACTION 'load'"
+query_publisher "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'holder'" >/dev/null
 is_control || { wait_until 30 has_prepare_entry "$PGFANOUT_PREVIOUS" || fail_setup "PREPARE on relay2"; upgrade_relay relay2; }
 
 first_relay=relay2 second_relay=relay1; [ "${VARIANT:-}" != idle ] || first_relay=relay1 second_relay=relay2
