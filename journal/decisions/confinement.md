@@ -53,6 +53,8 @@ The profile is flat, except that the search for a replaced statement reads all o
 
 ## What remains
 
+[Confinement roles](confinement-roles.md) have since replaced the search as the reason to confine a table.
+
 - Replicated DDL and the applier's reads (`verify`, the checks of deferrable keys and of a copy) run as the applier's role. DDL can validate a constraint, and a plan
   evaluates the constant parts of an index expression.
 - Code that the owner adds to a partition while a write waits for its lock runs once, before the [guard](outdated-models.md) fails. A new constraint of a domain discards no

@@ -108,6 +108,9 @@ func (t tableBuilder) mapColumns(rows []columnRow, indexes ...indexRow) error {
 			}
 			return t.newSchemaError("it %v%s", err, repair.describeRisk()).WithColumn(source.Name).WithRepairSQL(repair.formatSQL())
 		}
+		if t.Source.Name.Namespace == "pgfanout" {
+			column.avoidEnumName(rows[index].ArrayOID)
+		}
 		t.Columns = append(t.Columns, column)
 		t.canCopy = t.canCopy && !column.isText
 	}

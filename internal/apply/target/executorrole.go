@@ -122,8 +122,8 @@ func (t tableBuilder) requireExecutorPrivileges(role executorRole, functions []o
 	return refusal.WithTable(t.Source.Name)
 }
 
-// needsExecutor reports whether a statement of the Writer runs in the table's executor. One whose guard proves that the
-// table has no expression, partition or user-defined type needs none.
+// needsExecutor reports whether a statement of the Writer runs in the table's executor. It does not if its guard proves that the table had no
+// expression, partition or user-defined type when the statement was analyzed. That leaves a known race; see journal/decisions/confinement-roles.md.
 func (w *Writer) needsExecutor(t *Table) bool {
 	return t.IsConfined() && (t.hasCode || t.hasExpressions || w.omitsGuards)
 }

@@ -85,13 +85,17 @@ func (w *Writer) guardSeparately(t *Table) {
 	}
 }
 
-// guardTruncation precedes a TRUNCATE that runs outside the table's executor. The lock excludes a new trigger on any partition.
+// guardTruncation precedes a TRUNCATE, which runs in the table's executor only for a known trigger. The lock excludes a new trigger on any partition.
+// A guard cannot prove that there is none, because a transaction with DDL omits it.
 func (w *Writer) guardTruncation(t *Table) {
 	if !t.IsConfined() {
 		w.guardSeparately(t)
 		return
 	}
 	w.Conn.Queue("LOCK TABLE " + t.name + " IN ACCESS EXCLUSIVE MODE")
+	if t.executorRole != roleOwner || t.triggerKinds&Truncate == 0 {
+		w.Conn.Queue("SELECT pgfanout.require_no_truncate_trigger($1::int8::oid)", int64(t.OID))
+	}
 	w.queueGuard(t)
 	w.deferGuard(t)
 }

@@ -29,3 +29,15 @@ func (t CopyGenerator) HasOwnerCode(ctx context.Context, conn *pgx.Conn) (hasCod
 	err = conn.QueryRow(ctx, userDependencySQL, t.OID).Scan(&hasCode)
 	return hasCode, err
 }
+
+// anyEnumName is a cast that leaves the value of any enum as it is.
+const anyEnumName = "pg_catalog.anyenum"
+
+// avoidEnumName keeps the statements of a staging table, which has no executor, from naming an enum: its owner could give that
+// name to a domain. They declare the types of their parameters by OID instead.
+func (c *Column) avoidEnumName(arrayType pg.OID) {
+	if c.columnType.Kind == schema.KindEnum && !c.isText {
+		c.baseType, c.storedType = anyEnumName, anyEnumName
+		c.enumArrayType = arrayType
+	}
+}

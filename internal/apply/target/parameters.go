@@ -21,6 +21,7 @@ const (
 // input is one parameter: the elements of an array, or a single value, each with its length.
 type input struct {
 	elementType pg.OID
+	arrayType   pg.OID // 0 if the statement names it
 	elements    []byte
 	references  []pipeline.Reference // into elements
 }
@@ -41,20 +42,26 @@ func (w *Writer) addInput(elementType pg.OID) {
 	w.inputs = slices.Grow(w.inputs, 1)[:len(w.inputs)+1]
 	last := &w.inputs[len(w.inputs)-1]
 	last.elementType = elementType
+	last.arrayType = 0
 	last.elements = last.elements[:0]
 	last.references = nil
+}
+
+func (w *Writer) addColumnInput(column *Column) {
+	w.addInput(column.parameterType)
+	w.inputs[len(w.inputs)-1].arrayType = column.enumArrayType
 }
 
 func (w *Writer) resetInputs(t *Table, s *shape) {
 	w.inputs = w.inputs[:0]
 	if s.hasNew() {
 		for index := range t.Columns {
-			w.addInput(t.Columns[index].parameterType)
+			w.addColumnInput(&t.Columns[index])
 		}
 	}
 	if s.hasOld {
 		for _, index := range t.matchColumns {
-			w.addInput(t.Columns[index].parameterType)
+			w.addColumnInput(&t.Columns[index])
 		}
 	}
 	if s.hasUnchanged {
@@ -163,8 +170,12 @@ func (t *Table) appendText(dst []byte, index int, data []byte) ([]byte, error) {
 func (w *Writer) queueInputs(sql string, rowCount int) {
 	conn := w.Conn
 	w.types = w.types[:0]
-	for index := 0; rowCount == 1 && index < len(w.inputs); index++ {
-		w.types = append(w.types, w.inputs[index].elementType)
+	for index := range w.inputs {
+		if rowCount == 1 {
+			w.types = append(w.types, w.inputs[index].elementType)
+		} else {
+			w.types = append(w.types, w.inputs[index].arrayType)
+		}
 	}
 	conn.StartStatement(sql, len(w.inputs), w.types...)
 	for index := range w.inputs {

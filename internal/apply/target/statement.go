@@ -62,12 +62,16 @@ func (b *builder) addParameter(typeName string) string {
 		b.inputs = append(b.inputs, fmt.Sprintf("$%d::%s", number, typeName))
 		return b.inputs[number-1]
 	}
+	arrayName := typeName + "[]"
+	if typeName == anyEnumName {
+		arrayName = "pg_catalog.anyarray"
+	}
 	if b.shape.isSubscripted {
-		b.inputs = append(b.inputs, fmt.Sprintf("$%d::%s[]", number, typeName))
+		b.inputs = append(b.inputs, fmt.Sprintf("$%d::%s", number, arrayName))
 		return "(" + b.inputs[number-1] + ")[u.subscript]"
 	}
 	// In a select list, unnest streams its values; in FROM it would store them first.
-	b.inputs = append(b.inputs, fmt.Sprintf("pg_catalog.unnest($%d::%s[]) AS p%d", number, typeName, number))
+	b.inputs = append(b.inputs, fmt.Sprintf("pg_catalog.unnest($%d::%s) AS p%d", number, arrayName, number))
 	return fmt.Sprintf("u.p%d", number)
 }
 

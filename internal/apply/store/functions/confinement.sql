@@ -193,6 +193,17 @@ BEGIN
 EXCEPTION WHEN raise_exception THEN
 END $$;
 
+-- Fails like a guard if a TRUNCATE of the table would fire a trigger of a less privileged role.
+CREATE OR REPLACE FUNCTION pgfanout.require_no_truncate_trigger(truncated oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (truncated || ARRAY(SELECT relid::oid FROM pg_partition_tree(truncated))) AND tgtype & 32 <> 0
+            AND tgenabled IN ('R', 'A') AND NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = tgrelid), current_user, 'USAGE')) THEN
+        RAISE EXCEPTION 'table % has just got a TRUNCATE trigger on the subscriber', truncated::regclass USING ERRCODE = 'PF002';
+    END IF;
+    RAISE EXCEPTION 'release the locks on the catalogs';
+EXCEPTION WHEN raise_exception THEN
+END $$;
+
 -- Precedes the search for code in a table that the applier's role reads itself. The query would otherwise wait for DDL that the search has missed.
 CREATE OR REPLACE FUNCTION pgfanout.lock_definition(locked regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -1,0 +1,57 @@
+# Confining by ownership, with confinement roles
+
+## Problem
+
+[Confinement](confinement.md) decided by ownership only where that was convenient. Where the owner could not be the executor, or the role lacked a grant,
+pgfanout searched the catalog for the owner's functions, and ran the statement itself if it found none. No such search is final:
+
+| The owner | Why the search misses it | Shown by |
+|---|---|---|
+| Adds a domain constraint or a cast | Neither waits for a lock that a write holds | `new_domain_constraint_runs_as_applier_without_executor`, and the same with the manual's minimal role and no row security |
+| Commits an index while a query waits for the table | The planner reads the catalog after the lock | `new_index_runs_owner_function` on the publisher; a first copy of the minimal role on the subscriber |
+| Gives an enum's name to a domain | The statement around the executor, and those of a staging table, named the enum | Two new tests |
+| Commits a `TRUNCATE` trigger while the `TRUNCATE` waits | The guard of a partitioned table preceded its lock, and a transaction with DDL has no guard | Two new scenarios |
+| Has a domain with a function inside a key's composite type | `verify` sent a literal, whose input function runs when the query is parsed | A new scenario |
+
+Seven scenarios of `confinement_roles.txt` failed with the earlier code. Those for a partition's row trigger, and for an index during a superuser's copy, passed.
+
+## Decision
+
+**Subscriber.** The *controlling roles* of a table own it, a partition, an ancestor or a type that it uses, and lack the applier's privileges. A table that has one gets an executor
+or is refused. `target/executorrole.go` has the whole decision. The executor is the owner's if the owner can write the table, and otherwise that of a confinement role.
+The search remains only to choose: a known function needs its owner's privileges, so it runs as the owner or stops the subscription, as before.
+The partition locks before each guard, and the exemptions for `jsonpath` values and rows over 128 MiB, are gone. Those values reach the executor through a cursor.
+
+**Publisher and `verify`.** A query that cannot be confined is refused, with SQL that creates `pgfanout_confined`.
+
+| Option | Result |
+|---|---|
+| One confinement role for the database | Not built: one owner's code could write every other owner's table |
+| One for each table owner, as an earlier prototype tested in psql | For a superuser's tables it would join the owners of all their types. The role belongs to a set of controlling roles instead, so code reaches only tables to which its author can add code anyway. The tests repeat the prototype's results under a restrictive policy and in a prepared transaction |
+| A member of the owner with `BYPASSRLS` | Not built: it would bypass the policies of every table that the owner may read |
+| `BYPASSRLS` for every confinement role | Only for a table with row security. The executor has `row_security = off`, so a policy fails a trigger's query and does not hide rows from it |
+| Stop the minimal role only at a type or partition | The first plan. A first copy into a plain table ran the owner's new index function as that role, so the stop applies to every table of a less privileged owner. Built-in replication needs the same membership from version 16 |
+| Refuse every event trigger that the role cannot suppress | It would stop publishers whose trigger only notifies. The triggers fire in a transaction that is rolled back, and only a failure is refused |
+| Let a superuser disable `ALWAYS` triggers in that transaction, before version 17 | It serializes the ranges of all copies on the trigger's catalog row, so it is only the second attempt |
+
+A staging table has no executor. Its statements cast to `anyenum`, which leaves a value as it is, and declare their parameters by OID.
+
+## Probes
+
+`ASSERT current_user = 'app'` fails the applier's transaction, which then succeeds with a new model, so the test passes. The probes now count with a sequence.
+With the executor removed for tables without known code, the scenario for a new domain constraint failed with the sequence, and passed with the error alone.
+
+## Cost
+
+Tables whose owner is a superuser but whose type or partition is not, and those with `FORCE ROW LEVEL SECURITY`, now have the cost of an ordinary owner's. A trigger of such a
+superuser's table loses its privileges, because one statement has one role. A table with a `jsonpath` column plans each confined statement. Nothing was timed.
+
+## What remains
+
+- **The direct path.** The stream writes a table without expressions, partitions or user-defined types outside its executor, with a guard. `CREATE STATISTICS` and the first phase
+  of `CREATE INDEX CONCURRENTLY` take `SHARE UPDATE EXCLUSIVE`, which no write excludes, and the guard runs before the planner reads them. A loop that created and dropped a statistics
+  object for 40 s did not win. An owner who also locks the index makes the planner wait, and wins every time (`new_statistics_run_as_applier_in_direct_write`).
+  Locking the indexes in the guard would only shorten the interval, and a custom plan skips the guard. Only the executor closes it.
+- DDL needs the table's owner. On a superuser's table, a column of another role's domain is added after a search, and a constraint that is added in between runs as the applier's role.
+- A table that the subscription does not write, such as one whose foreign key a `TRUNCATE` checks, can lack an executor. It is locked, searched and then read by the applier's role.
+- A cast that an owner creates during a copy can be reached by a `CHECK` of the staging table that converts an enum to JSON. This was not tried.
