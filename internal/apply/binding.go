@@ -7,8 +7,6 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -63,9 +61,6 @@ func (w *entryWriter) bindTables() error {
 		if err := b.requireNoUnappliedChange(); err != nil {
 			return err
 		}
-		if err := b.requireNoKeptRows(); err != nil {
-			return err
-		}
 		if err := b.markLocalKeys(); err != nil {
 			return err
 		}
@@ -109,62 +104,10 @@ func (b *tableBinder) prepareResync() error {
 	if err = b.unbindReassignedTypes(); err != nil {
 		return err
 	}
-	if err = b.retireReplacedTables(bound); err != nil {
-		return err
-	}
 	if err = b.saveReusedTables(bound); err != nil {
 		return err
 	}
 	return b.detachPublishedPartitions()
-}
-
-// retireReplacedTables retires the tables that have left the slice in the skipped range, and whose names other tables have taken.
-// Only a table that has kept its OID proves that the publisher was not restored from a dump, after which saving the rows would double the database.
-func (b *tableBinder) retireReplacedTables(bound []*store.BoundTable) error {
-	isPublished := map[pg.OID]bool{}
-	for oid, name := range b.expectedNames {
-		isPublished[oid] = true
-		if change := b.copied[name]; change != nil {
-			for _, partition := range change.Partitions {
-				isPublished[partition.OID] = true
-			}
-		}
-	}
-	replaced := slices.DeleteFunc(slices.Clone(bound), func(table *store.BoundTable) bool {
-		return b.copied[table.TableName] == nil || !table.IsOwned() || table.PublisherOID == 0 || isPublished[table.PublisherOID]
-	})
-	// The entry has already recorded the new OIDs of its parents.
-	hasKeptOID := slices.ContainsFunc(bound, func(table *store.BoundTable) bool { return b.copied[b.expectedNames[table.PublisherOID]] != nil })
-	if b.mode == config.SchemaChangesAll || b.mode == config.SchemaChangesNone || !hasKeptOID {
-		return nil
-	}
-	for _, table := range replaced {
-		if err := b.trySavingTable(table); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// trySavingTable retires a table and saves its rows, or does neither if the subscriber refuses that. The publisher may only have
-// rebuilt the table, and the repair SQL of saveRetiredRows would delete its subscriber-only values.
-func (b *tableBinder) trySavingTable(table *store.BoundTable) error {
-	err := b.executeSQL("SAVEPOINT replaced_table")
-	if err == nil {
-		err = tableClaimer{b.ddlRunner}.retireTable(&ddl.Table{OID: table.OID}, table.PublisherOID)
-	}
-	if err == nil {
-		retired := *table
-		retired.State = store.ObjectRetired
-		err = b.saveReusedTables([]*store.BoundTable{&retired})
-	}
-	if findSchemaFailure(err) != nil || sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
-		err = b.executeSQL("ROLLBACK TO replaced_table")
-	}
-	if err != nil {
-		return err
-	}
-	return b.executeSQL("RELEASE replaced_table")
 }
 
 // saveReusedTables saves the rows of the retired tables whose names now belong to other tables of the publisher.

@@ -118,7 +118,11 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 	}
 	staged, err := copier.Load(s.ctx, copier.Options{
 		Subscription: s.subscription.Name, Client: s.relay.getClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.copy,
-		Policy: copier.Policy{StoreID: s.store.ID, IsInitial: isInitial, IsRequested: isRequested}, IsHeld: s.settings.IsHeld(),
+		Policy: copier.Policy{
+			StoreID: s.store.ID, IsInitial: isInitial, IsRequested: isRequested,
+			KeepsPartitions: s.subscription.KeepsPartitions(), DropsTables: s.subscription.GetSchemaChanges() == config.SchemaChangesAll,
+		},
+		IsHeld:             s.settings.IsHeld(),
 		MaxConnectionCount: min(s.maxConnectionCount, cmp.Or(s.subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
 		FollowsSchema:      s.subscription.GetSchemaChanges() != config.SchemaChangesNone,
 		OnAccepted: func() {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
@@ -18,6 +19,7 @@ import (
 func (a *application) newResyncCommand() *cobra.Command {
 	var tables []string
 	var isForced bool
+	var consents store.Consents
 	command := &cobra.Command{
 		Use:   "resync NAME",
 		Short: "Copy a subscription, or some of its tables, again",
@@ -25,6 +27,12 @@ func (a *application) newResyncCommand() *cobra.Command {
 
 Prepared transactions on the subscriber are rolled back. The copy delivers the rows of each that
 the publisher has committed, and prepares again each that is still in doubt.
+
+The rows that the copy deletes move to the subscriber's table pgfanout.saved_rows. The copy cannot
+tell whether the publisher has changed or reused a key, so without --pair-by-key it stops at the
+values of subscriber-only columns, and moves those of retired columns to that table too. Without
+--remove-kept-rows it stops at a row that the publisher lacks, if the subscription keeps removed
+partitions or receives no deletes.
 
 With --table, only those tables are copied, and the slot is kept. The applier performs the copy;
 pgfanout wait awaits it.`,
@@ -34,16 +42,20 @@ pgfanout wait awaits it.`,
 			if len(tables) > 0 {
 				return resyncTables(ctx, a.console, cfg, subscription, tables)
 			}
-			return resyncSubscription(ctx, a.console, cfg, subscription, isForced)
+			return resyncSubscription(ctx, a.console, cfg, subscription, isForced, consents)
 		}),
 	}
 	command.Flags().StringArrayVar(&tables, "table", nil, "copy only `SCHEMA.TABLE`; may be repeated")
 	command.Flags().BoolVar(&isForced, "force", false, "also overwrite a promoted subscriber, which erases the writes since its promotion and removes its write fence")
-	command.MarkFlagsMutuallyExclusive("table", "force")
+	command.Flags().BoolVar(&consents.PairsByKey, "pair-by-key", false, "keep the values of subscriber-only columns with the rows' present keys")
+	command.Flags().BoolVar(&consents.RemovesKeptRows, "remove-kept-rows", false, "also remove the rows that the subscription has kept although the publisher lacks them")
+	for _, flag := range []string{"force", "pair-by-key", "remove-kept-rows"} {
+		command.MarkFlagsMutuallyExclusive("table", flag)
+	}
 	return command
 }
 
-func resyncSubscription(ctx context.Context, output console, cfg *config.Config, subscription *config.Subscription, isForced bool) error {
+func resyncSubscription(ctx context.Context, output console, cfg *config.Config, subscription *config.Subscription, isForced bool, consents store.Consents) error {
 	relays, err := relayset.New(cfg, selectIdentity(cfg, []string{subscription.Name}))
 	if err != nil {
 		return err
@@ -64,6 +76,9 @@ func resyncSubscription(ctx context.Context, output console, cfg *config.Config,
 	err = endPending(ctx, output, released)
 	if err == nil {
 		err = released.Store.ClearPromoted(ctx)
+	}
+	if err == nil {
+		err = released.Store.SetConsents(ctx, consents)
 	}
 	if err == nil {
 		err = released.ClearState(ctx, false)

@@ -113,8 +113,8 @@ type TablePlan struct {
 	// IdentityColumns lists the indexes of the columns that RangeRequest.KeyColumns may use.
 	IdentityColumns []int  `json:"identity_columns"`
 	Scans           []Scan `json:"scans"`
-	// UnlistedColumns has the numbers of the columns that the column list omits.
-	UnlistedColumns []int16 `json:"unlisted_columns,omitzero"`
+	// OmitsDeletes reports that no publication of the subscription publishes the table's deletes.
+	OmitsDeletes bool `json:"omits_deletes,omitzero"`
 	// ExpressionHashes is empty unless the table has an unpublished generated column.
 	ExpressionHashes map[int16]string `json:"expression_hashes,omitzero"` // see sqlconn.ExpressionHashes
 	// OutdatedReason tells why this snapshot cannot deliver the table, or is empty.

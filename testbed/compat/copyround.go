@@ -43,8 +43,7 @@ type copyRound struct {
 	filter         string
 	partitionNames []string
 	hasSuccessor   bool // the current step has replaced the table, which permits a stop
-	// hasResync reports a resync in the current step, which may stop if the step has also updated or removed rows of the slice.
-	hasResync, hasChangedRows bool
+	hasResync      bool // in the current step, which permits a stop
 }
 
 func newCopyRound(seed uint64, options *Options, statistics *Statistics) *copyRound {
@@ -95,19 +94,15 @@ func (r *copyRound) runCase(ctx context.Context, index int) {
 	r.runFirstCopy(ctx, name, hasRecurringDDL)
 	r.filter = "WHERE (region = 1)"
 	for range copyStepCount {
-		r.hasChangedRows = false
 		r.executeSQL(ctx, r.subscriber.Database, "UPDATE $name SET note = token; DROP TABLE IF EXISTS noted; CREATE TABLE noted AS SELECT token FROM $name")
 		if drawPercent(r.random, 50) {
 			r.runStep("-- kill the applier", func() error { r.subscriber.Applier.Kill(); return nil })
 		}
 		r.changeRows(ctx)
 		if drawPercent(r.random, 40) {
-			r.hasChangedRows = true
 			r.replaceRows(ctx)
 		}
-		previousFilter := r.filter
 		r.filter = chooseItem(r.random, "", "WHERE (region = 1)", "WHERE (region = 2)", "WHERE (region = 1 OR region = 2)", "WHERE (region <> 1)")
-		r.hasChangedRows = r.hasChangedRows || r.filter != "" && r.filter != previousFilter
 		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name SET TABLE $name "+r.filter)
 		r.changeRows(ctx)
 		if r.hasResync = !r.subscriber.Applier.IsRunning() && drawPercent(r.random, 40); r.hasResync {
@@ -199,13 +194,12 @@ func (r *copyRound) changeRows(ctx context.Context) {
 			"UPDATE $name SET amount = amount + 1"+condition, "UPDATE $name SET id = nextval('unused_id')"+condition, "DELETE FROM $name"+condition,
 			"WITH deleted AS (DELETE FROM $name"+condition+" RETURNING region, id) INSERT INTO $name SELECT *, nextval('unused_id') FROM deleted",
 			"INSERT INTO $name SELECT g % 3, nextval('unused_id'), nextval('unused_id') FROM generate_series(1, 9) g")
-		r.hasChangedRows = r.hasChangedRows || !strings.HasPrefix(sql, "INSERT")
 		r.executeSQL(ctx, r.top.Publisher, sql)
 	}
 }
 
 // compareSubscriber follows the remedies for a duplicate key, for a replaced table, and with allowsResync for a copy that committed
-// before the configuration changed. It never confirms the pairing of a resync, which would move notes.
+// before the configuration changed. It confirms the pairing of a resync only for unchanged rows, whose notes cannot move.
 func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) error {
 	lsn, err := r.top.MarkPosition(ctx)
 	if err = errors.Join(err, r.subscriber.Applier.Start()); err != nil {
@@ -233,9 +227,16 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 		case (code == failure.CodeCopyRejected || code == failure.CodeConflict) && narrowKeyPattern.MatchString(actual.Error):
 			r.log = append(r.log, "-- drop the narrow key")
 			repairErr = r.dropNarrowKey(ctx, narrowKeyPattern.FindStringSubmatch(actual.Error)[1])
-		case isUnpaired && r.hasResync && r.hasChangedRows, !isUnpaired && code == failure.CodeCopyRequired && r.hasSuccessor:
+		case isUnpaired && r.hasResync:
+			r.log = append(r.log, "-- delete the subscriber's rows that differ and confirm the others, after: "+actual.Error)
+			_, repairErr = r.deleteDifferingRows(ctx)
+			repairErr = errors.Join(repairErr, r.subscriber.Exec(ctx, actual.Failure.RepairSQL))
+		case !isUnpaired && code == failure.CodeCopyRequired && r.hasSuccessor:
 			r.log = append(r.log, "-- delete the subscriber's rows that differ, after: "+actual.Error)
-			repairErr = r.deleteDifferingRows(ctx)
+			var deletedCount int
+			if deletedCount, repairErr = r.deleteDifferingRows(ctx); repairErr == nil && deletedCount == 0 {
+				repairErr = errors.New("the copy has stopped although the slice has every row of the subscriber")
+			}
 		case code == failure.CodeSlotDefinition && allowsResync:
 			r.statistics.ResyncCount.Add(1)
 			repairErr = r.requestResync(ctx)
@@ -249,21 +250,16 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 	return r.top.CompareSlices(ctx)
 }
 
-// deleteDifferingRows ends a stop at rows that cannot be paired. It fails unless the slice lacks one of the subscriber's rows.
-// The other rows stay, and must keep their notes.
-func (r *copyRound) deleteDifferingRows(ctx context.Context) error {
+// deleteDifferingRows ends a stop at rows that cannot be paired. The other rows stay, and must keep their notes.
+func (r *copyRound) deleteDifferingRows(ctx context.Context) (deletedCount int, err error) {
 	const rowSQL = "md5(ROW(region, id, token, amount, label)::text)"
 	published, err := topology.QueryValue[[]string](ctx, r.top.Publisher.GetDSN(), r.replacer.Replace("SELECT ARRAY(SELECT "+rowSQL+" FROM $name "+r.filter+")"))
 	if err = errors.Join(err, r.subscriber.Exec(ctx, r.replacer.Replace(checkNotesSQL))); err != nil {
-		return err
+		return 0, err
 	}
 	r.statistics.RepairCount.Add(1)
-	deletedCount, err := topology.QueryValue[int](ctx, r.subscriber.GetDSN(), r.replacer.Replace(`WITH deleted AS (DELETE FROM $name WHERE `+rowSQL+` <> ALL ($1) RETURNING token),
+	return topology.QueryValue[int](ctx, r.subscriber.GetDSN(), r.replacer.Replace(`WITH deleted AS (DELETE FROM $name WHERE `+rowSQL+` <> ALL ($1) RETURNING token),
 		unnoted AS (DELETE FROM noted WHERE token IN (TABLE deleted)) SELECT count(*) FROM deleted`), published)
-	if err == nil && deletedCount == 0 {
-		err = errors.New("the copy has stopped although the slice has every row of the subscriber")
-	}
-	return err
 }
 
 // narrowKeyPattern matches the error of a copy into an empty table, which the unique index itself rejects.

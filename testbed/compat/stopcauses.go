@@ -38,10 +38,9 @@ var stopCauses = []stopCause{
 	{"may have exchanged the keys", (*stoppedTable).isSubscriberOwned, []string{rewritePattern}},
 	{"keys may have changed while it was unlogged", (*stoppedTable).isSubscriberOwned, []string{"SET UNLOGGED"}},
 	{"another table of the publisher has taken its name", (*stoppedTable).hasDepartedWithValues, []string{arrivalPattern}},
-	{"or it has been unpublished, and its rows differ", (*stoppedTable).hasRenameOutsideSlice, []string{"ADD TABLE"}},
 	{"has no key by which its changed rows", (*stoppedTable).hasLocalValues, []string{"RENAME VALUE"}}, // a copy replaces labels that are stored as text
 	{"let them fire for every row", (*stoppedTable).hasReplicaTrigger, []string{rewritePattern + "|SET LOGGED"}},
-	{resyncFragment, (*stoppedTable).hasLocalValues, []string{"UPDATE |DELETE |TRUNCATE "}},
+	{resyncFragment, (*stoppedTable).hasLocalValues, nil},
 }
 
 // executedStatement is a statement that has succeeded on the publisher.
@@ -101,18 +100,6 @@ func (t *stoppedTable) findColumnRetirement() int {
 		pattern += "|" + columnListPattern
 	}
 	return t.findStatement(pattern, 0, 1)
-}
-
-// hasRenameOutsideSlice reports whether a column was renamed between the table's removal from the filtered slice and its return.
-// The subscriber keeps the values under the former name.
-func (t *stoppedTable) hasRenameOutsideSlice() bool {
-	const removalPattern = `END \$body\$; $|^ALTER PUBLICATION schemas DROP`
-	for index := t.findStatement(removalPattern, 0, 1); index >= 0 && t.subscriberIndex == filteredIndex; index = t.findStatement(removalPattern, index+1, 1) {
-		if renameIndex := t.findStatement(`RENAME "`, index, 1); renameIndex >= 0 && renameIndex < t.findStatement("ADD TABLE", index, 1) {
-			return true
-		}
-	}
-	return false
 }
 
 // findStatement returns the index of the table's first statement from minIndex and minPhase on that matches pattern, or -1.

@@ -102,8 +102,6 @@ type campaign struct {
 	rateDivisor atomic.Int64 // of the offered rates
 	// targets maps the name of a process or link to a mutex, which a fault holds while it disturbs it.
 	targets sync.Map
-	// hasErasedReceipt tells, by subscriber index, that confirmPairing has found one in the current round.
-	hasErasedReceipt []atomic.Bool
 
 	// Only a round's scenario writes these fields.
 	mayBeLost      []bool           // by subscriber index
@@ -220,7 +218,6 @@ func (c *campaign) runRounds(ctx context.Context, random *rand.Rand) error {
 
 func (c *campaign) runRound(ctx context.Context, random *rand.Rand, faults, scenarios []injection) error {
 	c.mayBeLost = make([]bool, len(c.Subscribers))
-	c.hasErasedReceipt = make([]atomic.Bool, len(c.Subscribers))
 	c.permittedStops = make([]*regexp.Regexp, len(c.Subscribers))
 	defer c.recorder.EndErasure()
 	if len(c.Relays) == 1 {

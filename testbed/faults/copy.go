@@ -71,7 +71,7 @@ func (a *actor) resyncSubscriber(index int) error {
 			return err
 		}
 	}
-	if err := errors.Join(a.runCommand(a.ctx, "resync", a.Subscribers[index].Name), a.interruptCopy(index)); err != nil {
+	if err := errors.Join(a.runResync(a.ctx, a.Subscribers[index].Name), a.interruptCopy(index)); err != nil {
 		return err
 	}
 	lsn, _, err := a.markPosition(a.ctx)

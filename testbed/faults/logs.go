@@ -70,10 +70,7 @@ func (c *campaign) isStopPermitted(index int, state, cause string) bool {
 	if state == "lost" {
 		return c.mayBeLost[index]
 	}
-	if c.needsKeptRowConsent(index, cause) {
-		return true
-	}
-	return c.hasErasedReceipt[index].Load() && needsPairingConsent(cause) || c.permittedStops[index] != nil && c.permittedStops[index].MatchString(cause)
+	return c.permittedStops[index] != nil && c.permittedStops[index].MatchString(cause)
 }
 
 // dumpDiagnostics logs the status and the subscribers' sessions, and makes the daemons write their

@@ -38,7 +38,7 @@ func (a *actor) correctPublications() error {
 	a.permittedStops[index] = mistakenStopPattern
 	err := a.restartDaemon(subscriber.Applier, func() error {
 		err := a.waitUntil(a.ctx, func(ctx context.Context) error { return a.execOnPublisher(ctx, mistakenPublicationSQL) })
-		return errors.Join(err, a.configureSubscription(index, []string{"mistaken"}, 1), a.runCommand(a.ctx, "resync", subscriber.Name))
+		return errors.Join(err, a.configureSubscription(index, []string{"mistaken"}, 1), a.runResync(a.ctx, subscriber.Name))
 	})
 	if err == nil {
 		err = a.waitUntil(a.ctx, func(ctx context.Context) error {

@@ -64,8 +64,13 @@ func (c *campaign) runCommand(ctx context.Context, arguments ...string) error {
 	return c.waitUntil(ctx, func(ctx context.Context) error { return c.tryCommand(ctx, arguments...) })
 }
 
-// readStatus also records a claim for each streaming subscriber whose history the round cannot replace, and confirms the
-// pairing of a resync.
+// runResync needs both consents, because a column list gives history.receipt subscriber-only values, and some subscriptions keep
+// removed partitions. No client changes the key of a receipt, and the history ignores kept rows.
+func (c *campaign) runResync(ctx context.Context, name string) error {
+	return c.runCommand(ctx, "resync", name, "--pair-by-key", "--remove-kept-rows")
+}
+
+// readStatus also records a claim for each streaming subscriber whose history the round cannot replace.
 func (c *campaign) readStatus(ctx context.Context) (current topology.Status, err error) {
 	if err := task.Sleep(ctx, statusPollInterval); err != nil {
 		return current, err
@@ -78,10 +83,6 @@ func (c *campaign) readStatus(ctx context.Context) (current topology.Status, err
 	for index, subscriber := range c.Subscribers {
 		if subscription := current.GetSubscription(subscriber.Name); subscription.State == "streaming" && !c.mayBeLost[index] {
 			c.recorder.RecordConfirmed(index, requestTime, subscription.ConfirmedLSN)
-		} else if c.mayBeLost[index] && needsPairingConsent(subscription.Error) {
-			err = errors.Join(err, c.confirmPairing(ctx, index, subscription))
-		} else if c.needsKeptRowConsent(index, subscription.Error) {
-			err = errors.Join(err, subscriber.Exec(ctx, "SET synchronous_commit = local; "+subscription.Failure.RepairSQL))
 		}
 	}
 	return current, err
@@ -191,7 +192,7 @@ func (c *campaign) handleLoss(ctx context.Context, index int, subscription topol
 		return fmt.Errorf("the applier of a lost slot is still running: %+v", subscription)
 	}
 	c.logf("  %s is lost: %s", subscriber.Name, subscription.Error)
-	if err := errors.Join(requireNoCrash(ctx, subscriber.Applier), c.runCommand(ctx, "resync", subscriber.Name), subscriber.Applier.Start()); err != nil {
+	if err := errors.Join(requireNoCrash(ctx, subscriber.Applier), c.runResync(ctx, subscriber.Name), subscriber.Applier.Start()); err != nil {
 		return fmt.Errorf("%w: %w", errFatal, err)
 	}
 	c.countEffect("slot was lost explicitly")

@@ -136,7 +136,7 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 		return "", err
 	}
 	table.isSuccessor = !r.policy.IsInitial && table.isSuccessorOf(history)
-	table.history, table.isRecreated, table.departure = history, false, store.Departure{}
+	table.history, table.isRecreated, table.hasUnknownKeys, table.departure = history, false, false, store.Departure{}
 	if history.IsRetired {
 		if table.departure, err = r.policy.StoreID.ReadDeparture(ctx, conn, destination.OID); err != nil {
 			return "", err
@@ -180,70 +180,60 @@ func (r *Result) GetSwapSQL(canRetry bool) string {
 		strings.Join(names, ", "), strings.Join(stagingNames, ", "), timeout.Milliseconds(), canRetry && !r.policy.IsInitial)
 }
 
+// parseTableChange returns the change that would create the publisher's table, or the zero value if the plan has none.
+func parseTableChange(plan *protocol.TablePlan) schema.TableChange {
+	changes, err := entry.ParseSchemaChange(plan.Definition)
+	if err != nil || len(changes) != 1 {
+		return schema.TableChange{}
+	}
+	return changes[0]
+}
+
 // parseDefinition returns the publisher's definition of a table, or nil if the plan has none.
 func parseDefinition(plan *protocol.TablePlan) *schema.Definition {
-	changes, err := entry.ParseSchemaChange(plan.Definition)
-	if err != nil || len(changes) != 1 || changes[0].After == nil {
-		return nil
+	if change := parseTableChange(plan); change.After != nil {
+		return change.After.Definition
 	}
-	return changes[0].After.Definition
+	return nil
 }
 
 // GetKeyChangeSQL returns the statement that applies a change to the subscriber's table before GetInstallSQL, or "".
-func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change entry.KeyChange) string {
-	isForced := r.policy.IsRequested(change.Table)
-	if table := r.tables[index]; table.needsReleasedKeys && change.Kind != entry.KeyReused {
+func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change entry.KeyChange) (sql string) {
+	table, isForced := r.tables[index], r.policy.IsRequested(change.Table)
+	if table.needsReleasedKeys && change.Kind != entry.KeyReused {
 		table.releasedKeys.AddChange(destination, change)
 	}
-	if change.Kind == entry.KeyReleased || r.tables[index].trackedColumns == nil {
+	if change.Kind == entry.KeyReleased || table.trackedColumns == nil {
 		return ""
 	}
-	r.tables[index].hasKeyChanges = true
-	switch isSuccessor := r.tables[index].isSuccessor; {
-	case isSuccessor && change.Kind == entry.KeyRecreated:
-		change.Kind = entry.KeyDeleted
-	case isSuccessor, change.Kind == entry.KeyRecreated: // SET LOGGED also counts as a creation
-		r.tables[index].isRecreated = true
-		return ""
+	switch generator := target.NewCopyGenerator(destination); {
+	case table.isSuccessor && change.Kind == entry.KeyRecreated:
+		sql = generator.GetRecreationSQL(r.getSaver(table))
+	case table.isSuccessor, change.Kind == entry.KeyRecreated: // SET LOGGED also counts as a creation
+		table.isRecreated = true
+	case change.Kind == entry.KeyUnknown:
+		table.hasUnknownKeys = true
 	case change.Kind == entry.KeyReused:
-		return target.NewCopyGenerator(destination).GetKeyReuseSQL(change, isForced)
+		sql = generator.GetKeyReuseSQL(change, isForced)
+	default:
+		sql = generator.GetKeyChangeSQL(change, isForced)
 	}
-	return target.NewCopyGenerator(destination).GetKeyChangeSQL(change, isForced)
+	table.hasKeyChanges = table.hasKeyChanges || sql != ""
+	return sql
 }
 
-// getPairingCheckSQL returns the statement that fails if equal keys may not pair the stored rows with rows, or "".
-func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Table, rows string) string {
-	history := table.history
-	hasLocalColumns := slices.ContainsFunc(history.LocalColumns, func(name string) bool { return table.source.FindColumn(name) < 0 })
-	generator := table.newGenerator(destination)
-	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), destination); {
-	case r.policy.IsInitial && history.IsReplicated && hasLocalColumns && !history.HasPairingConsent:
-		return generator.GetResyncCheckSQL(rows, r.policy.StoreID.GetPairingConsentSQL())
-	case r.policy.IsRequested(table.source.Name):
-	case (history.IsRetired || table.isRecreated) && hasLocalColumns && !table.isSuccessor:
-		return generator.GetReturnCheckSQL()
-	case table.isSuccessor:
-		saved := table.departure.SavedColumns
-		return strings.Trim(generator.WithoutColumns(saved).GetSuccessionCheckSQL(rows)+";"+generator.GetSavedRowDeletionSQL(rows, saved), ";")
-	case history.IsRetired:
-		return generator.WithoutColumns(table.listNewlyUnlistedColumns()).GetSuccessionCheckSQL(rows)
-	case r.tracksKeys && hasLocalColumns && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
-		return generator.GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
+// listMergeStatements returns the statements that check the stored rows of a table, and then make them equal to rows.
+func (r *Result) listMergeStatements(table *stagedTable, destination *target.Table, rows string) (statements []string) {
+	generator := target.NewCopyGenerator(destination).WithDefaults(table.history.DefaultColumns, table.history.DefaultValues).WithLocalColumns(table.listLocalColumns())
+	if len(table.localPartitions.Conditions) > 0 {
+		statements = append(statements, generator.GetLocalRowCheckSQL(rows, table.localPartitions, table.releasedKeys, r.newLocalRowError(table, destination)))
 	}
-	return ""
-}
-
-// listNewlyUnlistedColumns returns the columns that were published until the table left the slice, and that its column list now omits.
-// The guard of the retirement proves that all their values are the publisher's.
-func (t *stagedTable) listNewlyUnlistedColumns() (names []string) {
-	if version := t.departure.Version; version != nil && version.Table.OID == t.source.OID {
-		for _, column := range version.Table.Columns {
-			if slices.Contains(t.plan.UnlistedColumns, column.Number) {
-				names = append(names, column.Name)
-			}
-		}
-	}
-	return names
+	isPairingProven, pairingCheck := r.checkPairing(table, generator, rows)
+	statements = slices.DeleteFunc(append(statements, r.getKeptRowCheckSQL(table, generator, rows), pairingCheck), func(sql string) bool { return sql == "" })
+	return append(statements, generator.ListMergeStatements(rows, target.MergeOptions{
+		Definition: parseDefinition(table.plan), IsForced: r.policy.IsRequested(table.source.Name), Saver: r.getSaver(table),
+		ForeignColumns: table.foreignColumns, Released: table.releasedKeys, IsPairingUnproven: !isPairingProven,
+	})...)
 }
 
 // GetInstallSQL returns the statement that makes a table equal to its staging table.
@@ -253,15 +243,8 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	if table.destination == nil {
 		rows = target.NewCopyGenerator(destination).GetConversionSQL(rows)
 	}
-	statements := table.newGenerator(destination).ListMergeStatements(rows, r.getMergeOptions(table))
-	if check := r.getPairingCheckSQL(table, destination, rows); check != "" {
-		statements = slices.Insert(statements, 0, check)
-	}
-	if len(table.localPartitions.Conditions) > 0 {
-		statements = slices.Insert(statements, 0, target.NewCopyGenerator(destination).GetLocalRowCheckSQL(rows, table.localPartitions, table.releasedKeys, r.newLocalRowError(table, destination)))
-	}
 	var merge strings.Builder
-	for _, sql := range statements {
+	for _, sql := range r.listMergeStatements(table, destination, rows) {
 		sql = store.GetExecutionWithIdentitySQL(destination.OID, "SELECT pgfanout.execute_bulk("+pg.QuoteLiteral(sql)+")")
 		merge.WriteString("EXECUTE " + pg.QuoteLiteral(sql) + ";")
 	}

@@ -21,24 +21,21 @@ import (
 type publishedPartitions struct {
 	hasName          map[schema.TableName]bool
 	outsideCondition string // selects the rows outside all explicit bounds
-	hasDefault       bool
 }
 
 // newPublishedPartitions takes the definition of root. qualifier is as for schema.Bound.FormatCondition.
 func newPublishedPartitions(root schema.TableName, changes []schema.TableChange, qualifier string) publishedPartitions {
 	hasName := map[schema.TableName]bool{}
-	ranges, hasDefault := "false", false
+	ranges := "false"
 	for _, change := range changes {
 		for _, partition := range change.Partitions {
 			hasName[partition.Name] = true
-			if partition.Parent == root && partition.Values.IsDefault {
-				hasDefault = true
-			} else if partition.Parent == root {
+			if partition.Parent == root && !partition.Values.IsDefault {
 				ranges += " OR " + cmp.Or(partition.Bound, &schema.Bound{}).FormatCondition(qualifier)
 			}
 		}
 	}
-	return publishedPartitions{hasName, "(" + ranges + ") IS NOT TRUE", hasDefault}
+	return publishedPartitions{hasName, "(" + ranges + ") IS NOT TRUE"}
 }
 
 // containsAny is false for the leaves of a subscriber that has its own partitioning.
@@ -59,37 +56,6 @@ func ExcludeLocalPartitions(ctx context.Context, conn *pgx.Conn, id store.ID, ro
 		}
 	}
 	return err
-}
-
-// requestReleasedKeys decides whether the conditions of listLocalPartitions may select replicated rows. The Copy entry must then
-// tell which of those the publisher has deleted while the stream was paused.
-func (l *loader) requestReleasedKeys(ctx context.Context, table *stagedTable) error {
-	if !l.tracksKeys() || l.Policy.IsRequested(table.source.Name) {
-		return nil
-	}
-	changes, err := entry.ParseSchemaChange(table.plan.Definition)
-	if err != nil || !slices.ContainsFunc(changes, func(change schema.TableChange) bool { return change.IsPartitioned }) {
-		return err
-	}
-	table.needsReleasedKeys, err = l.needsReleasedKeys(ctx, table.source.Name, newPublishedPartitions(table.source.Name, changes, ""))
-	if table.needsReleasedKeys && table.trackedColumns == nil {
-		table.trackedColumns = target.ListTrackedColumns(table.source, parseDefinition(table.plan), nil)
-	}
-	return err
-}
-
-func (l *loader) needsReleasedKeys(ctx context.Context, name schema.TableName, published publishedPartitions) (bool, error) {
-	var root pg.OID
-	if err := l.Conn.QueryRow(ctx, "SELECT coalesce(pg_catalog.to_regclass($1)::oid, 0)", name.Quote()).Scan(&root); root == 0 {
-		return published.hasDefault, err // the Copy entry may give a table that name
-	}
-	leaves, err := l.Policy.StoreID.ListLeaves(ctx, l.Conn, root)
-	if len(leaves) == 0 {
-		return false, err
-	}
-	history, err := l.Policy.StoreID.ReadTableHistory(ctx, l.Conn, root)
-	return !history.IsReplicated ||
-		published.hasDefault && slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return !leaf.IsRecorded && !published.hasName[leaf.TableName] }), err
 }
 
 // replacesLeaves reports whether an operator's table has been only the parent of replicated tables, and now receives their rows.

@@ -28,16 +28,21 @@ func (r *Result) FindForeignColumns(ctx context.Context, committed *store.Store,
 	return nil
 }
 
-// newGenerator follows GetClaimSQL.
-func (t *stagedTable) newGenerator(destination *target.Table) target.CopyGenerator {
-	return target.NewCopyGenerator(destination).WithDefaults(t.history.DefaultColumns, t.history.DefaultValues)
+// getSaver follows GetClaimSQL. The rows of a retired table whose name another table has taken need no saving if a new table has a copy
+// of them, or if the subscription drops such tables. The guard of the retirement has then found no later row.
+func (r *Result) getSaver(table *stagedTable) target.Saver {
+	isDisposable := table.departure.SavedColumns != nil || r.policy.DropsTables && table.history.IsRetired && table.isSuccessor
+	if isDisposable && !r.policy.IsRequested(table.source.Name) {
+		return target.Saver{}
+	}
+	return target.Saver{SubscriptionID: int64(r.policy.StoreID)}
 }
 
-func (r *Result) getMergeOptions(table *stagedTable) target.MergeOptions {
-	options := target.MergeOptions{Definition: parseDefinition(table.plan), IsForced: r.policy.IsRequested(table.source.Name), ForeignColumns: table.foreignColumns}
-	// Otherwise a retired table has a copy of the rows, and the guard of the retirement has found no later one.
-	if table.departure.SavedColumns == nil || options.IsForced {
-		options.Saver.SubscriptionID = int64(r.policy.StoreID)
+// requestReleasedKeys makes the Copy entry tell which rows the publisher has deleted while the stream was paused. Those are
+// neither saved, nor taken for the subscriber's own by the conditions of listLocalPartitions.
+func (l *loader) requestReleasedKeys(table *stagedTable) {
+	table.needsReleasedKeys = l.tracksKeys() && !l.Policy.IsRequested(table.source.Name)
+	if table.needsReleasedKeys && table.trackedColumns == nil {
+		table.trackedColumns = target.ListTrackedColumns(table.source, parseDefinition(table.plan), nil)
 	}
-	return options
 }

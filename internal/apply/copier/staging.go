@@ -55,6 +55,8 @@ type stagedTable struct {
 	foreignColumns []int
 	// isRecreated reports that the table has been replaced or unlogged, so the log may lack changes of its keys.
 	isRecreated bool
+	// hasUnknownKeys reports an entry.KeyUnknown.
+	hasUnknownKeys bool
 	// localPartitions has the conditions of listLocalPartitions. GetClaimSQL sets it.
 	localPartitions target.LocalRows
 	// hasKeyChanges selects a merge, which checks the key, even if those changes have emptied the table.
@@ -200,7 +202,7 @@ func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, sto
 	for index := 0; err == nil && index < len(unfinished); index++ {
 		if err = l.inspectTable(ctx, unfinished[index], destinations); err == nil {
 			l.takeStaging(unfinished[index], stored)
-			err = l.requestReleasedKeys(ctx, unfinished[index])
+			l.requestReleasedKeys(unfinished[index])
 		}
 	}
 	if err == nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
@@ -25,6 +24,7 @@ type TableHistory struct {
 	PublisherOID      pg.OID   // of the table from which the rows came, or 0
 	LocalColumns      []string // the subscription has neither created them, nor written them directly or through an ancestor
 	HasPairingConsent bool     // see GetPairingConsentSQL
+	HasRemovalConsent bool     // see GetRemovalConsentSQL
 	RetiredColumns    []string // those that the publisher has dropped
 	// DefaultColumns lists the columns whose default is a constant of a built-in type, and DefaultValues those constants as SQL.
 	DefaultColumns, DefaultValues []string
@@ -50,7 +50,8 @@ var tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
 			UNION ALL SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $2))
 		AND attname <> ALL (ARRAY(SELECT a.attname FROM pgfanout.replicated_columns r JOIN pg_attribute a ON (a.attrelid, a.attnum) = (recorded_oid, r.attnum)
 			WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2))) AND recorded_oid = table_oid))),
-	EXISTS (SELECT FROM pgfanout.pairing_consents WHERE subscription_id = $1), retired_names, defaults.*
+	EXISTS (SELECT FROM pgfanout.pairing_consents WHERE subscription_id = $1),
+	EXISTS (SELECT FROM pgfanout.removal_consents WHERE subscription_id = $1 AND table_oid::oid IN (0, $2)), retired_names, defaults.*
 FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state,
 	(SELECT ARRAY(WITH RECURSIVE ancestors (ancestor) AS (SELECT $2::oid UNION SELECT unnest(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = ancestor)) FROM ancestors)
 		SELECT unnest(ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = table_oid AND attnum = f.attnum))
@@ -107,14 +108,4 @@ func (id ID) ListLeaves(ctx context.Context, conn *pgx.Conn, root pg.OID) ([]Lea
 			pgfanout.format_local_row_condition(member, attachment_xid)
 		FROM pgfanout.list_descendants($2::oid), LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = member OFFSET 0) leaf`, id, root) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Leaf])
-}
-
-// GetPairingConsentSQL returns the statement with which an operator lets the pending resync pair rows by their present keys.
-func (id ID) GetPairingConsentSQL() string {
-	return fmt.Sprintf("INSERT INTO pgfanout.pairing_consents VALUES (%d) ON CONFLICT DO NOTHING", id)
-}
-
-// QueueConsentReset queues the statement that undoes GetPairingConsentSQL.
-func (id ID) QueueConsentReset(conn *pipeline.Conn) {
-	conn.Queue("DELETE FROM pgfanout.pairing_consents WHERE subscription_id = $1::int8", int64(id))
 }

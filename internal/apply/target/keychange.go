@@ -26,19 +26,20 @@ func ListTrackedColumns(source *schema.Table, definition *schema.Definition, des
 	return indexes
 }
 
+// NewUnknownKeyError reports that the stored rows cannot follow the changes of their keys.
+func NewUnknownKeyError() *failure.Error {
+	return failure.New(failure.CodeCopyRequired, "it has no key by which its rows could keep the values of its subscriber-only columns, because key values may have "+
+		"changed on the publisher; a requested copy pairs the rows by their present keys")
+}
+
 // GetKeyChangeSQL returns a statement that repeats a change on the stored rows, so that a merge pairs each with its own
-// later version. Any row that has an updated row's new key is outdated. For entry.KeyUnknown, or if the subscriber rejects the
+// later version. Any row that has an updated row's new key is outdated. If the subscriber rejects the
 // key, the statement fails unless isForced is true or all unpublished values are NULL. It is "" if there is nothing to do.
 func (t CopyGenerator) GetKeyChangeSQL(change entry.KeyChange, isForced bool) string {
 	if len(t.unpublishedColumns) == 0 {
 		return ""
 	}
-	cause := failure.New(failure.CodeCopyRequired, "it has no key by which its rows could keep the values of its subscriber-only columns, because key values may have "+
-		"changed on the publisher; a requested copy pairs the rows by their present keys").WithTable(t.Source.Name)
-	refusal := t.formatRefusal(cause, fmt.Sprintf("NOT %t AND %s", isForced, pg.FormatAnyNotNull(t.unpublishedColumns)))
-	if change.Kind == entry.KeyUnknown {
-		return refusal
-	}
+	refusal := t.formatRefusal(NewUnknownKeyError(), fmt.Sprintf("NOT %t AND %s", isForced, pg.FormatAnyNotNull(t.unpublishedColumns)))
 	hasOldKey, hasNewKey := "true", "true"
 	var assignments []string
 	for _, value := range change.Columns {

@@ -8,8 +8,10 @@ import (
 	"strings"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
 )
 
 // IsPartitioned reports whether the subscriber's table stores its rows in partitions.
@@ -28,6 +30,8 @@ type releasedGroup struct {
 	keys     []string // the rows of a VALUES clause
 }
 
+var unboundedSQL = new(schema.Bound).FormatCondition("")
+
 // These limits bound the memory and the stack with which the subscriber parses the query of a ReleasedRows.
 const (
 	maxReleasedSize       = 1 << 20
@@ -44,7 +48,7 @@ func (r *ReleasedRows) AddChange(table *Table, change entry.KeyChange) {
 	for _, column := range change.Columns {
 		oldValues[table.Source.FindColumn(column.Name)] = pg.QuoteLiteral(column.Old)
 	}
-	group := &releasedGroup{boundSQL: "true", columns: table.Key}
+	group := &releasedGroup{boundSQL: unboundedSQL, columns: table.Key}
 	if table.Key == nil || isTruncation {
 		group = &releasedGroup{boundSQL: change.Bound.FormatCondition("t."), columns: slices.Sorted(maps.Keys(oldValues))}
 	}
@@ -69,6 +73,30 @@ func (r *ReleasedRows) AddChange(table *Table, change entry.KeyChange) {
 		key := "(" + strings.Join(values, ",") + ")"
 		group.keys, r.size = append(group.keys, key), r.size+len(key)+len(",")
 	}
+}
+
+// formatCondition returns a condition that selects only rows t of r. It compares text and omits the groups with a bound,
+// so that no value of the publisher can make it fail.
+func (r *ReleasedRows) formatCondition(table *Table) string {
+	conditions := []string{"false"}
+	for _, group := range r.groups {
+		var values []string
+		for _, index := range group.columns {
+			value := "t." + table.Columns[index].name
+			if table.Columns[index].columnType.OID == datum.TimestamptzOID {
+				value = "pg_catalog.timezone('UTC', " + value + "), '+00'"
+			}
+			values = append(values, "pg_catalog.concat("+value+`) COLLATE pg_catalog."C"`)
+		}
+		switch {
+		case group.boundSQL != unboundedSQL:
+		case values == nil:
+			return "true"
+		default:
+			conditions = append(conditions, "("+strings.Join(values, ", ")+") IN (VALUES "+strings.Join(group.keys, ",")+")")
+		}
+	}
+	return strings.Join(conditions, " OR ")
 }
 
 // LocalRows has the conditions, which call the table t, for the stored rows that may be the subscriber's own.

@@ -18,12 +18,12 @@ import (
 type CopyGenerator struct {
 	*Table
 	constantDefaults map[string]string // by the quoted name of the column; see WithDefaults
-	checkedColumns   []string          // the unpublished columns, quoted; see WithoutColumns
+	localColumns     []string          // quoted; see WithLocalColumns
 }
 
 // NewCopyGenerator returns the generator for table.
 func NewCopyGenerator(table *Table) CopyGenerator {
-	return CopyGenerator{Table: table, checkedColumns: table.unpublishedColumns}
+	return CopyGenerator{Table: table, localColumns: table.unpublishedColumns}
 }
 
 // HasTriggers reports whether a REPLICA or ALWAYS trigger of the table or of a partition is enabled.
@@ -76,11 +76,15 @@ type MergeOptions struct {
 	Saver      Saver
 	// ForeignColumns lists the published columns whose stored values may not be from that column of the publisher's table.
 	ForeignColumns []int
+	// Released selects rows that need no saving, unless IsPairingUnproven.
+	Released ReleasedRows
+	// IsPairingUnproven gives the unpublished columns that are not local their defaults, and saves their values.
+	IsPairingUnproven bool
 }
 
 // ListMergeStatements returns statements for pgfanout.execute_bulk after which the table's rows equal rows. They write
 // only the rows that differ, and keep the unpublished columns of those that remain. They fail if two of rows have the
-// same Key. If no key tells which row keeps an unpublished value, they also fail, or with IsForced count the row as
+// same Key. If no key tells which row keeps the value of a local column, they also fail, or with IsForced count the row as
 // new. They save each row that has no later version, or that loses a value of ForeignColumns or of a retired field.
 func (t CopyGenerator) ListMergeStatements(rows string, options MergeOptions) []string {
 	return t.ShareRows(func(rows ...string) []string { return newMerge(t, rows[0], options).listStatements() }, rows)
@@ -146,11 +150,9 @@ func (m *merge) listStatements() (statements []string) {
 	} else if len(m.keyColumns) > 0 {
 		isSameKey = m.formatUnenforcedKeyCondition()
 	}
-	if isOverwritten := m.formatOverwriteCondition(); isSameKey != "" && isOverwritten != "" {
-		statements = append(statements, m.Saver.ListReadStatements(m.Table, fmt.Sprintf("%s t, %s WHERE %s AND (%s)", m.name, m.source, isSameKey, isOverwritten), SaveOverwritten)...)
-	}
+	statements = append(statements, m.listOverwriteStatements(isSameKey)...)
 	deletion := m.Saver.ListWriteStatements(m.Table,
-		fmt.Sprintf("DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s WHERE %s) RETURNING %s", m.name, m.source, isSameKey, RowTextSQL), SaveDeleted)
+		fmt.Sprintf("DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s WHERE %s) RETURNING %s", m.name, m.source, isSameKey, m.formatDeletedRowText()), SaveDeleted)
 	insertion := fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s)", m.getInsertPrefix(), m.source, m.name, isSameKey)
 	switch _, identityColumns := m.splitColumns(true); {
 	case m.Key == nil:
@@ -247,7 +249,7 @@ func (m *merge) buildReinsertion() string {
 	returned := []string{
 		pg.FormatRowBytes(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")) + " AS key",
 		"pg_catalog.num_nulls(" + cmp.Or(m.formatColumns(m.keyColumns, "t.%[1]s", ", "), "NULL") + ") = 0 AS has_key",
-		m.formatColumns(m.extraColumns, "t.%[1]s AS extra_%[2]d", ", "), RowTextSQL + " AS row_text",
+		m.formatColumns(m.extraColumns, "t.%[1]s AS extra_%[2]d", ", "), m.formatDeletedRowText() + " AS row_text",
 	}
 	var localValues []string
 	for index, name := range m.unpublishedColumns {
@@ -283,11 +285,15 @@ func (m *merge) buildInsertions(values string, localValues []string) string {
 		return pairing + ", inserted AS (" + insert + ")"
 	}
 	check := "true"
-	if !m.IsForced {
+	var checkedValues []string
+	for _, name := range m.localColumns {
+		checkedValues = append(checkedValues, localValues[slices.Index(m.unpublishedColumns, name)])
+	}
+	if !m.IsForced && checkedValues != nil {
 		cause := failure.New(failure.CodeCopyRequired, "it has no key by which its changed rows could keep the values of its subscriber-only columns")
 		check = fmt.Sprintf(`NOT EXISTS (SELECT FROM (SELECT %s FROM removed LEFT JOIN shared USING (key)
 			WHERE (NOT has_key OR row_count > 2) AND %s AND EXISTS (TABLE missing)) ambiguous)`,
-			m.GetRaiseSQL(cause.WithTable(m.Source.Name)), pg.FormatAnyNotNull(localValues))
+			m.GetRaiseSQL(cause.WithTable(m.Source.Name)), pg.FormatAnyNotNull(checkedValues))
 	}
 	return pairing + ", restored AS (" + m.getInsertPrefix(m.unpublishedColumns...) + " SELECT " + joinList(values, strings.Join(localValues, ", ")) + " FROM paired)" +
 		", inserted AS (" + insert + " WHERE " + check + " AND NOT EXISTS (SELECT FROM paired WHERE key = missing.key))"

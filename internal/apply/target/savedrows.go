@@ -1,7 +1,9 @@
 package target
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"pgfanout/internal/base/pg"
@@ -18,6 +20,8 @@ const (
 	SaveDeleted SaveCause = "deleted"
 	// SaveOverwritten means that some of its values were replaced.
 	SaveOverwritten SaveCause = "overwritten"
+	// SaveUnpaired means that it has lost the values of unpublished columns, because its later version is unknown.
+	SaveUnpaired SaveCause = "unpaired"
 )
 
 // RowTextSQL is the value that is saved for the row t. Unlike to_jsonb, it calls no cast of a column's type.
@@ -59,6 +63,15 @@ func (s Saver) ListReadStatements(table *Table, rowsSQL string, cause SaveCause)
 	return []string{table.ConfineStatement(formatReadCapture("SELECT "+RowTextSQL+" FROM "+rowsSQL), false), s.formatCursorSaving(table, cause)}
 }
 
+// FormatBulkExecution returns one statement that passes statements to pgfanout.execute_bulk in their order.
+func FormatBulkExecution(statements []string) string {
+	var body strings.Builder
+	for _, sql := range statements {
+		body.WriteString("PERFORM pgfanout.execute_bulk(" + pg.QuoteLiteral(sql) + "); ")
+	}
+	return "DO " + pg.QuoteLiteral("BEGIN "+body.String()+"END")
+}
+
 // formatRetiredFieldCondition returns the condition that the row t has a value in a retired field, or "".
 func (t *Table) formatRetiredFieldCondition() string {
 	var values []string
@@ -88,4 +101,35 @@ func (m *merge) formatOverwriteCondition() string {
 		conditions = append(conditions, condition)
 	}
 	return strings.Join(conditions, " OR ")
+}
+
+// listOverwriteStatements precedes the writes of a merge. It saves the rows that remain but lose a value, and implements
+// IsPairingUnproven. isSameKey pairs t with s, or is "".
+func (m *merge) listOverwriteStatements(isSameKey string) (statements []string) {
+	resetColumns := slices.DeleteFunc(slices.Clone(m.unpublishedColumns), func(name string) bool { return !m.IsPairingUnproven || slices.Contains(m.localColumns, name) })
+	isReset := "false"
+	if len(resetColumns) > 0 {
+		isReset = m.formatValueCondition(resetColumns)
+	}
+	if isOverwritten := m.formatOverwriteCondition(); isSameKey != "" && isOverwritten != "" {
+		rowsSQL := fmt.Sprintf("%s t, %s WHERE %s AND (%s) AND NOT %s", m.name, m.source, isSameKey, isOverwritten, isReset)
+		statements = m.Saver.ListReadStatements(m.Table, rowsSQL, SaveOverwritten)
+	}
+	if len(resetColumns) == 0 {
+		return statements
+	}
+	whereClause := cmp.Or(m.formatContextClause(), " WHERE true") + " AND " + isReset
+	if m.Key != nil { // the deletion saves the other rows
+		whereClause += fmt.Sprintf(" AND EXISTS (SELECT FROM %s WHERE %s)", m.source, isSameKey)
+	}
+	reset := "UPDATE " + m.name + " t SET " + strings.Join(resetColumns, " = DEFAULT, ") + " = DEFAULT" + whereClause
+	return append(slices.Concat(statements, m.Saver.ListReadStatements(m.Table, m.name+" t"+whereClause, SaveUnpaired)), m.ConfineStatement(reset, false))
+}
+
+// formatDeletedRowText returns RowTextSQL, or NULL for a row of Released.
+func (m *merge) formatDeletedRowText() string {
+	if m.IsPairingUnproven {
+		return RowTextSQL
+	}
+	return "CASE WHEN (" + m.Released.formatCondition(m.Table) + ") IS NOT TRUE THEN " + RowTextSQL + " END"
 }

@@ -203,7 +203,7 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 	plan := protocol.TablePlan{
 		Descriptor: entry.AppendTable(nil, target.Table), Definition: entry.AppendSchemaChange(nil, []schema.TableChange{target.DescribeCopy()}),
 		IsFullyPublished: target.IsFullyPublished, IdentityColumns: table.listIdentityColumns(), IsFinished: isFinished,
-		HasRowFilter: target.CopyFilters != nil, UnlistedColumns: target.ListUnlistedColumns(),
+		HasRowFilter: target.CopyFilters != nil, OmitsDeletes: target.Actions&schema.ActionDelete == 0,
 	}
 	if plan.ExpressionHashes, err = s.readExpressionHashes(ctx, table); protocol.HasCode(err, protocol.CodeCopyOutdated) {
 		plan.IsFinished, plan.OutdatedReason = false, err.Error()
