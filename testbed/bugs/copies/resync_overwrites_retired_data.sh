@@ -25,6 +25,6 @@ if is_control; then wait_for_subscriber 30 || fail_setup "$reuse_sql"; stop_appl
 "$PGFANOUT" resync s || fail_setup "resync"
 start_applier
 wait_for_subscriber 30 || print_status
-"$PG_BIN/pg_dump" -n public "$(format_dsn "$SUBSCRIBER_PORT")" >result.sql || fail_setup "pg_dump"
+"$PG_BIN/pg_dump" -t 'public.*' -t pgfanout.saved_rows "$(format_dsn "$SUBSCRIBER_PORT")" >result.sql || fail_setup "pg_dump"
 grep -q former_value result.sql || record_fault "the subscriber no longer has the retired value"
 exit_with_result
