@@ -11,6 +11,8 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -34,6 +36,24 @@ type refill struct {
 	// table and staging are nil until the first row.
 	table, staging *target.Table
 	lastID         schema.TableID // the descriptor of the last row
+}
+
+// saveErasedValues precedes a rewrite of the rows that satisfy condition. It saves those that lose retired values whatever their pairing is.
+func (e *ddlRunner) saveErasedValues(change *schema.TableChange, table *ddl.Table, condition string) error {
+	var values []string
+	err := sqlconn.RunInTransaction(e.sessionContext, e.store.Conn, "", func() (err error) {
+		values, err = table.ListErasedValues(e.sessionContext, e.store.Conn, change)
+		return err
+	})
+	if values == nil {
+		return err
+	}
+	owner, err := e.loadOwner(table.OID)
+	if err != nil {
+		return err
+	}
+	rowsSQL := table.GetSQLName() + " t WHERE (" + condition + ") AND " + pg.FormatAnyNotNull(values)
+	return e.executeSQL(target.FormatBulkExecution(target.Saver{SubscriptionID: int64(e.store.ID)}.ListReadStatements(owner, rowsSQL, target.SaveOverwritten)))
 }
 
 // startRefill removes the rows to replace. It creates no temporary table, which a prepared transaction cannot

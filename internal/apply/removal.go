@@ -63,6 +63,9 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 			return err
 		}
 		if removal.Kind == schema.RemovalRewritten {
+			if err = e.saveErasedValues(change, table, condition); err != nil {
+				return err
+			}
 			// ALTER COLUMN TYPE validates the foreign keys to the table, so it must find the rows.
 			if isStaged, err := e.needsStaging(change, table); err != nil {
 				return err

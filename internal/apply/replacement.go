@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
@@ -126,11 +127,15 @@ func newUnvalidatedRestoration(createSQL string) ddl.Statement { return newResto
 
 func (e *ddlRunner) insertRefill(staged *refill) error {
 	source := staged.table.Source
-	sql := staged.table.ConfineBulkStatement(func(tables ...string) string {
-		return staged.pairing.FormatInsertion(source.Name.Quote(), tables[0], tables[1],
-			listColumnNames(source), staged.table.GetRaiseSQL(staged.newUnpairedError()), staged.table.GetRaiseSQL(staged.newAmbiguityError()))
+	statements := staged.table.ShareRows(func(tables ...string) []string {
+		insertion := staged.pairing.FormatInsertion(source.Name.Quote(), tables[0], tables[1],
+			listColumnNames(source), staged.table.GetRaiseSQL(staged.newUnpairedError()), staged.table.GetRaiseSQL(staged.newAmbiguityError()), target.RowTextSQL)
+		if !staged.pairing.MayResetRetiredValues() {
+			return []string{staged.table.ConfineStatement(insertion, false)}
+		}
+		return target.Saver{SubscriptionID: int64(e.store.ID), ColumnTable: staged.previousName.Quote()}.ListWriteStatements(staged.table, insertion, target.SaveUnpaired)
 	}, staged.previousName.Quote(), staged.stagedName.Quote())
-	err := e.executeSQL("SELECT pgfanout.execute_bulk($1)", sql)
+	err := e.executeSQL("SELECT pgfanout.execute_bulk($1)", strings.Join(statements, ";"))
 	if raised := target.ConvertRaisedFailure(err); !errors.Is(err, raised) {
 		return raised
 	} else if isRefusal(err) {

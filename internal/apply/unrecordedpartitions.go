@@ -5,7 +5,9 @@ import (
 
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
@@ -14,6 +16,9 @@ import (
 
 // classifyPartitions precedes the session's first entry, so that the rows are those at the position of state. The fileChecker continues it.
 func (s *session) classifyPartitions(ctx context.Context, state *order.State) error {
+	if err := store.RegisterRestoredPartitions(ctx, s.control.store.Conn); err != nil {
+		return err
+	}
 	if err := s.excludeLocalPartitions(ctx, state); err != nil {
 		return err
 	}
@@ -35,9 +40,13 @@ func (s *session) excludeLocalPartitions(ctx context.Context, state *order.State
 		return err
 	}
 	changes, err := entry.ParseSchemaChange(message)
+	definitions := map[schema.TableName]schema.TableChange{}
 	for _, change := range changes {
-		if root := roots[change.After.Table.Name]; root != 0 && err == nil {
-			err = copier.ExcludeLocalPartitions(ctx, conn, id, root, change)
+		definitions[change.After.Table.Name] = change
+	}
+	for name, root := range roots {
+		if err == nil {
+			err = copier.ComparePartitions(ctx, conn, id, root, name, definitions[name])
 		}
 	}
 	return err

@@ -327,6 +327,9 @@ func TestPromoteAdvancesSequencesAndUninstallLeavesNothing(t *testing.T) {
 	topology.RequireNoError(t, subscriber.Applier.Start())
 	top.RequireConverged(t)
 	top.Relays[0].Kill()
+	requireCommand(t, top, "uninstall", 1, "has rows in pgfanout.saved_rows")
+	waitForValue(t, subscriber.Database, "SELECT count(*) FROM pgfanout.saved_rows", "3")
+	subscriber.MustExec(t, "TRUNCATE pgfanout.saved_rows")
 	requireCommand(t, top, "uninstall", 1, "applier replica is running")
 	subscriber.Applier.Kill()
 	for _, command := range []string{"uninstall --dry-run", "uninstall"} {

@@ -38,6 +38,9 @@ func TestUpgradeDistinguishesLocalPartitions(t *testing.T) {
 	}
 	c.subscriber.MustExec(t, "ALTER TABLE event DETACH PARTITION archive")
 	c.RequireConverged(t)
+	if actual := c.subscriber.MustQueryText(t, "SELECT count(*) FROM pgfanout.saved_rows"); actual != "0" {
+		t.Errorf("expected no saved row of the publisher's partitions, actual %s", actual)
+	}
 }
 
 // The migration cannot see a partition whose creation is prepared.

@@ -43,19 +43,24 @@ func (p publishedPartitions) containsAny(leaves []store.Leaf) bool {
 	return slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return p.hasName[leaf.TableName] })
 }
 
-// ExcludeLocalPartitions calls store.ID.ExcludeUnrecordedPartition for each leaf of root that the publisher's definition lacks.
-func ExcludeLocalPartitions(ctx context.Context, conn *pgx.Conn, id store.ID, root pg.OID, definition schema.TableChange) error {
-	published := newPublishedPartitions(definition.After.Table.Name, []schema.TableChange{definition}, "")
+// ComparePartitions calls store.ID.ExcludeUnrecordedPartition for each leaf of root that the publisher's table lacks, and then
+// store.CompareUnprovenPartitions. definition has the publisher's partitions, and is the zero value if that has none.
+func ComparePartitions(ctx context.Context, conn *pgx.Conn, id store.ID, root pg.OID, name schema.TableName, definition schema.TableChange) error {
+	published := newPublishedPartitions(name, []schema.TableChange{definition}, "")
 	leaves, err := id.ListLeaves(ctx, conn, root)
-	if !published.containsAny(leaves) {
-		return err
-	}
+	followsRanges := published.containsAny(leaves)
+	var publishedLeaves []pg.OID
 	for _, leaf := range leaves {
-		if err == nil && !published.hasName[leaf.TableName] {
+		if published.hasName[leaf.TableName] {
+			publishedLeaves = append(publishedLeaves, leaf.OID)
+		} else if err == nil && followsRanges {
 			err = id.ExcludeUnrecordedPartition(ctx, conn, root, leaf.OID, published.outsideCondition)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return store.CompareUnprovenPartitions(ctx, conn, root, publishedLeaves)
 }
 
 // replacesLeaves reports whether an operator's table has been only the parent of replicated tables, and now receives their rows.

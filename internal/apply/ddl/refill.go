@@ -242,13 +242,19 @@ func formatDigest(values []string) string {
 	return pg.FormatRowDigest(strings.Join(values, ", "))
 }
 
+// MayResetRetiredValues reports whether there are retired columns, and nothing proves that the rows have kept their keys.
+func (p *Pairing) MayResetRetiredValues() bool {
+	return p.KeyState != KeyUnchanged && !p.isConfirmed && len(p.localIndexes) < len(p.KeptColumns)
+}
+
 // FormatInsertion returns the statement that inserts the rows of staged, which has the given columns, into table, with
 // the kept columns of their matches in previous. Unless KeyState is KeyUnchanged, it fails if another pairing is possible and
 // would give other values. It evaluates unpairedSQL if a row with values has vanished while another has appeared, or if
 // the uncertain rows of a group have different values. It evaluates ambiguousSQL if rows with different values have the same
 // listConstantValues. No value shows whether those have moved, and neither does their order, which differs between servers.
-// Retired columns do not count there, because a conversion that changes no key would stop too.
-func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, unpairedSQL, ambiguousSQL string) string {
+// Retired columns do not count there, because a conversion that changes no key would stop too. Their values instead give way
+// to their defaults. If MayResetRetiredValues, the statement returns rowTextSQL of each such previous row t.
+func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, unpairedSQL, ambiguousSQL, rowTextSQL string) string {
 	formatInsert := func(names []string, values, source string) string {
 		list := ""
 		if len(names) > 0 {
@@ -268,6 +274,9 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 		if source == previous && p.KeyState != KeyUnchanged {
 			items = append(items, formatDigest(p.listConstantValues())+" AS previous_constant")
 		}
+		if source == previous && p.MayResetRetiredValues() {
+			items = append(items, rowTextSQL+" AS previous_text")
+		}
 		if matchValues == nil {
 			items[0] = "NULL::bytea AS digest" // matches no row
 		}
@@ -275,7 +284,7 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 			aliases = append(aliases, fmt.Sprintf("%s_%d", prefix, index))
 			items = append(items, pg.QuoteIdentifier(name)+" AS "+aliases[index])
 		}
-		return fmt.Sprintf("(SELECT *, row_number() OVER (PARTITION BY digest) AS ordinal FROM (SELECT %s FROM %s) q) %s_rows", strings.Join(items, ", "), source, prefix), aliases
+		return fmt.Sprintf("(SELECT *, row_number() OVER (PARTITION BY digest) AS ordinal FROM (SELECT %s FROM %s t) q) %s_rows", strings.Join(items, ", "), source, prefix), aliases
 	}
 	var keptNames []string
 	for _, column := range p.KeptColumns {
@@ -297,15 +306,31 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 	if p.keyValues == nil && p.hasDroppedColumns { // equal rows are interchangeable only if they stay equal
 		isUnpaired += " OR EXISTS (SELECT FROM paired GROUP BY digest" + having + " AND count(DISTINCT " + formatDigest(values) + ") > 1)"
 	}
-	var localValues []string
-	for _, index := range p.localIndexes {
-		localValues = append(localValues, keptValues[index])
+	var localNames, localValues, retiredValues []string
+	for index, value := range keptValues {
+		if slices.Contains(p.localIndexes, index) {
+			localNames, localValues = append(localNames, keptNames[index]), append(localValues, value)
+		} else {
+			retiredValues = append(retiredValues, value)
+		}
+	}
+	formatAmbiguousGroups := func(values []string) string {
+		return "(SELECT previous_constant FROM paired WHERE is_previous GROUP BY previous_constant" + formatHaving(values) + " AND count(DISTINCT digest) > 1)"
 	}
 	if p.KeyState != KeyUnchanged && !p.isConfirmed && localValues != nil {
-		isAmbiguous = "EXISTS (SELECT FROM paired WHERE is_previous GROUP BY previous_constant" + formatHaving(localValues) + " AND count(DISTINCT digest) > 1)"
+		isAmbiguous = "EXISTS " + formatAmbiguousGroups(localValues)
 	}
-	return "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
-		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), strings.Join(slices.Concat(values, keptValues), ", "), "paired WHERE is_previous AND is_staged") + ")" +
-		", added AS (" + formatInsert(columns, strings.Join(values, ", "), "paired WHERE is_previous IS NULL") + ")" +
-		" SELECT CASE WHEN " + isUnpaired + " THEN " + unpairedSQL + " WHEN " + isAmbiguous + " THEN " + ambiguousSQL + " END"
+	formatPairInsert := func(keptNames, keptValues []string, condition string) string {
+		return formatInsert(slices.Concat(columns, keptNames), strings.Join(slices.Concat(values, keptValues), ", "), "paired WHERE is_previous AND is_staged AND "+condition)
+	}
+	sql := "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
+		", added AS (" + formatInsert(columns, strings.Join(values, ", "), "paired WHERE is_previous IS NULL") + ")"
+	checkSQL := "CASE WHEN " + isUnpaired + " THEN " + unpairedSQL + " WHEN " + isAmbiguous + " THEN " + ambiguousSQL + " END"
+	if !p.MayResetRetiredValues() {
+		return sql + ", kept AS (" + formatPairInsert(keptNames, keptValues, "true") + ") SELECT " + checkSQL
+	}
+	const isUncertain = "EXISTS (SELECT FROM uncertain WHERE previous_constant = paired.previous_constant)"
+	return sql + ", uncertain AS MATERIALIZED " + formatAmbiguousGroups(retiredValues) +
+		", kept AS (" + formatPairInsert(keptNames, keptValues, "NOT "+isUncertain) + "), reset AS (" + formatPairInsert(localNames, localValues, isUncertain) + ")" +
+		" SELECT NULL WHERE " + checkSQL + " IS NOT NULL UNION ALL SELECT previous_text FROM paired WHERE " + pg.FormatAnyNotNull(retiredValues) + " AND " + isUncertain
 }

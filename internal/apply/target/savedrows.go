@@ -28,7 +28,11 @@ const (
 const RowTextSQL = "ROW(t.*)::pg_catalog.text"
 
 // Saver generates the statements that save rows for one subscription. Those of the zero value save nothing.
-type Saver struct{ SubscriptionID int64 }
+type Saver struct {
+	SubscriptionID int64
+	// ColumnTable is the quoted name of a table with the columns of the rows, if those are not the present columns of their own table.
+	ColumnTable string
+}
 
 // formatWriteCapture returns a statement that runs sql, which writes the table and returns one text column, to its end in the cursor.
 func formatWriteCapture(sql string) string {
@@ -47,7 +51,7 @@ func (s Saver) formatCursorSaving(table *Table, cause SaveCause) string {
 	if s.SubscriptionID == 0 {
 		return "CLOSE pgfanout_saved_rows"
 	}
-	return fmt.Sprintf("SELECT pgfanout.save_cursor_rows(%d, %d::oid, '%s')", s.SubscriptionID, table.OID, cause)
+	return fmt.Sprintf("SELECT pgfanout.save_cursor_rows(%d, %d::oid, '%s', nullif(%s, '')::pg_catalog.regclass)", s.SubscriptionID, table.OID, cause, pg.QuoteLiteral(s.ColumnTable))
 }
 
 // ListWriteStatements returns statements for pgfanout.execute_bulk that run sql, which writes table, and save the rows that it returns as RowTextSQL.

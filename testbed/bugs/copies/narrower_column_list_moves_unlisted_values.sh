@@ -17,4 +17,5 @@ query_publisher "ALTER PUBLICATION p ADD TABLE item (id, label)" || fail_setup "
 wait_for_subscriber 15 || has_state blocked || record_fault "neither current nor blocked: $(print_status)"
 actual=$(query_subscriber "SELECT array_agg(item) FROM item WHERE (lower(label), cost) NOT IN (('a', 10), ('b', 20))")
 [ -z "$actual" ] || record_fault "rows with the cost of another: $actual"
+expect_subscriber_rows "SELECT cost FROM item WHERE cost > 0 UNION ALL SELECT cost FROM pgfanout.saved_rows, pgfanout.parse_saved_row(column_names, row_text, NULL::item) ORDER BY 1" "10 20"
 exit_with_result

@@ -88,6 +88,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgfanout.accept_partition(leaf regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     DELETE FROM pgfanout.shared_partitions WHERE table_oid = leaf;
+    DELETE FROM pgfanout.unproven_partitions WHERE table_oid = leaf;
     INSERT INTO pgfanout.accepted_partitions VALUES (leaf);
 EXCEPTION WHEN raise_exception THEN -- the subtransaction has a later XID than an attachment in the same transaction
     RAISE;
@@ -96,6 +97,7 @@ END $$;
 -- Declares that the present rows in the partitions of a table are the publisher's. An empty partition stays undecided.
 CREATE OR REPLACE FUNCTION pgfanout.accept_partitions(root regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+    DELETE FROM pgfanout.unproven_partitions WHERE table_oid = ANY (ARRAY(SELECT member FROM pgfanout.list_descendants(root)));
     PERFORM pgfanout.accept_partition(member) FROM pgfanout.list_descendants(root)
     WHERE CASE WHEN pg_catalog.pg_partition_root(root) IS NULL OR pgfanout.get_partition_state(member) = 'accepted' THEN false ELSE pgfanout.has_partition_rows(root, member, 'true') END;
 END $$;
@@ -197,6 +199,8 @@ BEGIN
                 AND NOT pgfanout.has_partition_rows(leaf.root, leaf.member, pgfanout.format_local_row_condition(leaf.member, leaf.attachment_xid), 10000)
             THEN
                 INSERT INTO pgfanout.accepted_partitions VALUES (leaf.member);
+            ELSE
+                DELETE FROM pgfanout.unproven_partitions WHERE table_oid = leaf.member;
             END IF;
             DELETE FROM pgfanout.unrecorded_partitions WHERE table_oid = leaf.member;
         EXCEPTION WHEN lock_not_available OR syntax_error_or_access_rule_violation THEN -- DDL is changing the leaf
@@ -226,6 +230,7 @@ BEGIN
     PERFORM pgfanout.raise_table_failure('retained_rows', root, 'the publisher has replaced or removed all rows of it or of a partition, but the subscriber has attached the partition '
             || (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, leaf, 0)).identity || ' with rows that may be its own',
         pg_catalog.format('SELECT pgfanout.accept_partition(%s::oid)', leaf::oid)) FROM pgfanout.find_local_partition(root, condition, counterpart) leaf WHERE leaf IS NOT NULL;
+    PERFORM pgfanout.save_unproven_partitions(root, condition, counterpart);
     -- Only the subscription's rows follow in a leaf that the subscriber has emptied.
     PERFORM pgfanout.accept_partition(member) FROM pgfanout.list_descendants(root)
     WHERE condition = 'true' AND pgfanout.get_partition_state(member) = 'shared';

@@ -41,6 +41,7 @@ SET search_path = pg_catalog, pg_temp SET enable_seqscan = on SET jit = off AS $
         departures AS (DELETE FROM pgfanout.departures WHERE NOT EXISTS (SELECT FROM pgfanout.owned_objects WHERE id = ownership_id)),
         types AS (DELETE FROM pgfanout.source_types WHERE subscription_id = own_id AND (SELECT true FROM pg_type WHERE oid = type_oid) IS NULL),
         shared AS (DELETE FROM pgfanout.shared_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling))),
+        unproven AS (DELETE FROM pgfanout.unproven_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling))),
         unrecorded AS (DELETE FROM pgfanout.unrecorded_partitions u WHERE table_oid = ANY (ARRAY(TABLE dangling))
             -- An earlier prepared transaction may have created the table.
             AND NOT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database() AND age(transaction) > age(u.xmin)))

@@ -4,12 +4,13 @@
 -- The owner therefore runs the statement to its end in the cursor pgfanout_saved_rows. Fetching the stored result calls no function.
 
 -- Moves the rows of that cursor, which are texts of rows of saved_table or NULL, to pgfanout.saved_rows.
-CREATE OR REPLACE FUNCTION pgfanout.save_cursor_rows(own_id bigint, saved_table regclass, cause text) RETURNS void LANGUAGE plpgsql
+-- They have the columns of column_table, if that is not NULL.
+CREATE OR REPLACE FUNCTION pgfanout.save_cursor_rows(own_id bigint, saved_table regclass, cause text, column_table regclass DEFAULT NULL) RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     INSERT INTO pgfanout.saved_rows (subscription, table_name, cause, column_names, row_text)
     SELECT (SELECT name FROM pgfanout.subscriptions WHERE id = own_id), (SELECT saved_table::text), save_cursor_rows.cause,
-        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = saved_table AND attnum > 0 AND NOT attisdropped ORDER BY attnum), fetched
+        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = coalesce(column_table, saved_table) AND attnum > 0 AND NOT attisdropped ORDER BY attnum), fetched
     FROM pgfanout.fetch_rows('pgfanout_saved_rows', NULL::text) fetched WHERE fetched IS NOT NULL;
     -- Row security without a policy also applies to pg_read_all_data. It fails the pg_dump of that role, as that of saved_table does.
     IF FOUND AND (SELECT relrowsecurity FROM pg_class WHERE oid = saved_table) AND NOT (SELECT relrowsecurity FROM pg_class WHERE oid = 'pgfanout.saved_rows'::regclass) THEN

@@ -1,0 +1,79 @@
+# Saved rows, and consent for a resync
+
+## The problem
+
+Seven scripts of `testbed/bugs` showed that a copy, a rewrite or a `TRUNCATE` silently destroyed data that only the subscriber had, or gave it to another row.
+Three more cases had no script: an automatic copy deleted a locally inserted row, it erased a retired attribute, and a `TRUNCATE` after a restore emptied a loaded partition.
+I saw nine of the scripts' runs change from failure to success; an earlier prototype had reproduced all of them at 10f5c061.
+
+The cause was the same everywhere: the code guessed. Equal published values counted as proof that two rows are one. A table that had kept its OID counted as proof that the
+publisher was not restored. Recorded partition bounds stood in for the rows that a merge would delete. Each better guess had caused a new false stop.
+
+## Why no guess can work
+
+`ALTER id TYPE bigint USING 3 - id` on two otherwise equal rows writes the same WAL as a plain widening that visits them in the opposite order. A `resync` has no WAL at all.
+A dump of a partition that was detached, loaded and attached equals a dump after an `INSERT` into it. (The first and the last were tested for an earlier prototype, and not repeated.)
+A row's `xmin` could show its writer only if the applier kept all its XIDs and those of its subtransactions, and a restore replaces them.
+
+## The decision
+
+Without proof, the applier saves the row in `pgfanout.saved_rows`, or stops.
+
+| Situation | Behavior |
+|---|---|
+| A merge deletes a row | Saved, unless the change log shows its deletion during the pause, or a retired table has a copy |
+| A merge overwrites a column that has no record for that column of the publisher, or a retired attribute | The differing rows are saved |
+| The keys' history is unknown, and the value is retired or unlisted | Saved, and reset to the default |
+| The keys' history is unknown, and the value is the subscriber's own | Stop; `resync --pair-by-key`, `resync --table` or the repair SQL consents |
+| A `resync` would delete a row under `"keep"` or without published deletes | Stop; `--remove-kept-rows` consents, and the row is saved |
+| A removal empties a leaf that only an upgrade or a restore has accepted | Saved |
+
+This deleted `retireReplacedTables`, `trySavingTable`, `keptrows.go`, `listNewlyUnlistedColumns` with its field of the protocol, two variants of the pairing check, and the test of which tables need released keys.
+
+## Options
+
+**How the rows reach the table.** Only a table's owner may plan or run a statement on it, and that role may not write `pgfanout.saved_rows`.
+
+| Option | Result |
+|---|---|
+| A `SELECT` of the surplus rows before the `DELETE` | Rejected by reading. A row that commits between the two statements is deleted unsaved, and the anti-join runs twice. |
+| A view or table that the owner may insert into | Rejected by reading. It costs DDL and locks for each table, and the owner's code could forge rows. |
+| A plain cursor that the owner declares and the applier fetches | Rejected by reading. The fetch would run the casts of an unmapped staging table as the applier's role. |
+| **`DELETE ... RETURNING` in a PL/pgSQL cursor** | Chosen. `MOVE FORWARD 0` runs such a portal to its end inside the executor, and the fetch reads only its tuple store. A `SELECT` gets the same effect from a materialized `WITH` query that is read and rewound. |
+
+**The format.** `to_jsonb` can call an owner's cast. An object of texts restores `json` columns wrongly through `jsonb_populate_record`, and is limited to 256 MB. The text of the record is exact and needs no column list in the
+statement. `parse_saved_row` splits it by the stored names, so that it survives later DDL.
+
+**Who may read.** Row security would exclude `pg_read_all_data`, but fails that role's `pg_dump` even for an empty table. It is therefore enabled by the first row of a table that has row security itself, whose dump fails anyway.
+Default privileges are revoked. A relay never publishes the schema `pgfanout`. Built-in decoding of `FOR ALL TABLES` does, to a consumer that already receives the original table.
+
+**The row count.** An exact count of a large table would delay the monitor's confirmations, and a counter would miss the operator's `DELETE`. The monitor counts a sample of at most 16 MiB.
+
+**Rows that are provably the publisher's.** The relay already reported the keys that were deleted during a pause, for tables with local partitions. It now does so for every paused automatic copy, so the copy for a lost TOAST value saves nothing.
+The applier compares the keys as text, because a cast could fail and stop the copy; a mismatch only saves the row. A local row is taken for the publisher's if the publisher inserts and deletes its key during one pause, where the stream would have had a conflict.
+
+The rows outside a narrowed filter are saved, although nearly all are the publisher's. The proof would be the publisher's rows under the earlier filter. Those include rows that were written after the narrowing, so neither their keys nor an answer
+about them may reach the subscriber (I3). The rows of a removed hash partition are saved for lack of a condition that selects them.
+
+**`schema_changes = "all"`.** The prototype's design saved nothing under it. That would still lose a local row, so only the rows of a retired table whose name is reused are exempt.
+
+**One flag or two.** With one, the consent to pair a note would also move a whole archive to the saved rows.
+
+**A table that takes the name of another.** Its equal rows keep their local values, as before. Two tables have no common history, so equality is the only identity that exists, and a stop would have been new for every rebuilt table.
+
+## What it costs
+
+- Without `--pair-by-key`, a `resync` rewrites and saves every row that has a retired value. A stop would have blocked every subscription that has ever followed a `DROP COLUMN`.
+- The first `TRUNCATE` or rewrite after a restore or `pg_upgrade` saves a whole partitioned table that the operator has provided, unless `accept_partitions` has run. The removal of a partition with a counterpart saves nothing.
+- Every paused copy reads the change log of its pause once more, and twice if that has deletes.
+
+I measured none of these.
+
+## Not covered
+
+The stream's own `TRUNCATE`, rewrites and removed partitions still delete a row that the subscriber has inserted into a replicated table or partition. Those statements replace all rows on the publisher too, and saving
+would copy the whole table each time. A copy also resets a local edit of a published column without saving it.
+
+## Mistakes
+
+- My first probe for the owner's code reported an escape. The test itself had planned a query of the table as a superuser, which evaluates the index predicate.
