@@ -31,6 +31,9 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 	if err := c.checkSlice(ctx, s); err != nil {
 		return "", err
 	}
+	if err := c.checkUnloggedPartitions(ctx, s); err != nil {
+		return "", err
+	}
 	if subscription.DSN == "" {
 		c.addFinding(SeverityWarning, "it has no dsn, so its subscriber is not examined", "run check with a file that has the dsn")
 		return fmt.Sprintf("tables: %d", len(s.targets)), nil

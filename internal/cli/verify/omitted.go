@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/published"
+	"pgfanout/internal/config"
 	"pgfanout/internal/publication"
 )
 
@@ -27,6 +28,30 @@ func RequireNoOmittedRows(ctx context.Context, options Options, target *publicat
 	}
 	if result.HasUnreadablePartition {
 		return fmt.Errorf("table %s may lack rows: %s", result.Table, result.Note)
+	}
+	return err
+}
+
+// VisitUnloggedPartitions calls report for each published.UnloggedPartition that has rows.
+func VisitUnloggedPartitions(ctx context.Context, publisher *published.Publisher, subscription *config.Subscription, report func(*Result) error) error {
+	targets, err := publisher.ResolveTargets(subscription)
+	if err != nil {
+		return err
+	}
+	partitions, err := publisher.ListUnloggedPartitions(ctx, subscription, targets)
+	for _, partition := range partitions {
+		result := &Result{
+			Subscription: subscription.Name, Table: publisher.DecodeText(partition.String()), Differences: []Difference{},
+			Note: "it is an unlogged partition; on the publisher, run: " + publisher.DecodeText(partition.RemedySQL),
+		}
+		if result.OmittedCount, err = partition.CountRows(ctx, publisher.Conn); err != nil {
+			return fmt.Errorf("table %s: %w", result.Table, err)
+		}
+		if result.OmittedCount > 0 {
+			if err = report(result); err != nil {
+				return err
+			}
+		}
 	}
 	return err
 }

@@ -104,7 +104,7 @@ type Options struct {
 	MaxDifferences int
 	// ReportsKeptRows ignores what the subscriber has recorded about rows that it keeps, and its other writers.
 	ReportsKeptRows bool
-	// ComparesParents adds a Result for each parent with misattached partitions. It requires the subscription's store.
+	// ComparesParents adds a Result for each parent with misattached partitions, and those of VisitUnloggedPartitions. It requires the subscription's store.
 	ComparesParents bool
 	// LockTimeout limits each wait for a lock on either server; 0 means no limit.
 	LockTimeout time.Duration
@@ -247,7 +247,10 @@ func compareRemainingTables(ctx context.Context, options Options, reported map[s
 	if !s.ComparesParents {
 		return nil
 	}
-	return s.reportParents(ctx, report)
+	if err := s.reportParents(ctx, report); err != nil {
+		return err
+	}
+	return VisitUnloggedPartitions(ctx, s.publisher, s.Subscription, report)
 }
 
 // isOutdated reports whether the publisher is known to have altered target since the session began.
