@@ -126,6 +126,7 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 		case f.getEntryKind() == entry.Prepare:
 			// No snapshot has the transaction's rows before its verdict, which requires the copy.
 			f.omitRows(target)
+			dst = f.startEntry(dst) // the subscriber prepares the GID even if it receives no change
 		default:
 			mode := f.chooseCopyMode(previous, target, change)
 			if mode == entry.CopyModeWiden {
