@@ -1,0 +1,41 @@
+# Attribute versions, and other changes of PostgreSQL 18.7 and 19
+
+## Problem
+
+The releases of November 2026 (15.20, 16.16, 17.12, 18.7, 19.0) store `pg_attver=LSN` in `pg_attribute.attoptions`. Scripts against a
+build from source showed two effects: `ALTER COLUMN TYPE ... USING` moved subscriber-only values to other rows, and no first copy swapped its tables.
+
+The decoder knew a conversion as an update of `pg_attribute` that changes only properties of the type. `attoptions` was none, so no column counted as converted.
+
+## Options for the decoder
+
+| Option | Result |
+|---|---|
+| Count `attoptions` as a property of the type, as an earlier prototype did | Rejected after reading `ATExecAlterColumnType`: it also writes the version to every later column. Those would count as converted, so they could no longer identify rows, and ordinary conversions would stop. |
+| Compare the version with the LSN of the transaction's previous record | Needs a new position in each open transaction and in the checkpoint. Not built. |
+| The first update with a new version is the conversion | Chosen. A version is the WAL insert position, and each conversion writes WAL, so two never share one. The version is the value of the existing marker row, so savepoints and checkpoints need no new code. |
+
+After a promotion, WAL can omit a part of the new tuple. Such a column counts as converted, as before, which can only cause a stop.
+
+The test emulates the server's updates with `UPDATE pg_attribute`, so it fails without the change on the packaged 15 too.
+
+## The other uses of `pg_attribute`
+
+- `describe_table` compared `attoptions`. It now omits the options that start with `pg_`, which the manual reserves.
+- A column's `xmin` now also changes when an earlier column is converted. Fingerprints only need to change, and `adopt` can only refuse more.
+  `columnDefaultSQL` could take an inherited column for a new one if one transaction of the subscriber converts first. A plain transaction adds first, and I could not reproduce it.
+- A composite datum has the version in `datum_typmod` and `t_ctid`. The decoder reads neither.
+
+## PostgreSQL 19
+
+- `REPACK (CONCURRENTLY)` repeats concurrent DELETEs with `XLH_DELETE_NO_LOGICAL`. Its inserts and updates already lacked the flags for decoding.
+  It is not MVCC-safe, but a copy already fails if the file node differs from that of its snapshot.
+- `pg_subscription_rel` lists sequences, with the page LSN of their last synchronization. They are no part of a position.
+- `ALTER CONSTRAINT ... NOT ENFORCED` of a `CHECK` is followed as a drop, which works on every version of the subscriber. 18 reaches the same state by
+  `DROP` and `ADD` in one transaction. Omitting unenforced constraints from the descriptor was simpler, but their renames and drops would no longer be followed.
+  A foreign key stays, because the applier does not check it, and nothing would create it again.
+
+## Scenarios
+
+All scenarios ran on builds of both branches, except three that need PostGIS. Three others ran `ALTER SCHEMA ... RENAME` or `ADD ATTRIBUTE` beside a prepared transaction that uses
+the object, for which the new releases make the publisher wait. They now use a publisher of 17.10, and pass with a subscriber of 19. They need another form once only later releases are packaged.
