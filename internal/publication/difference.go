@@ -15,7 +15,7 @@ func findCopyReason(previous, target *Table, change *schema.Change) string {
 	switch {
 	case target.findNonHeapSource() != nil:
 		// No row change would report the table. Table.Check refuses the copy until the cause is removed.
-		return "its table access method is not heap"
+		return "its rows are not stored in a heap"
 	case previous == nil && len(existingOIDs) == 0:
 		return ""
 	case previous == nil:
@@ -32,7 +32,7 @@ func findCopyReason(previous, target *Table, change *schema.Change) string {
 	}):
 		return "a schema change modified its values, or a large transaction wrote rows before it was published"
 	case previous.findNonHeapSource() != nil:
-		return "its table access method was not heap"
+		return "its rows were not stored in a heap"
 	case !areFiltersEqual(previous.CopyFilters, target.CopyFilters),
 		previous.Actions&target.Actions&schema.ActionInsert != 0 && !coversFilters(previous.actionFilters[schema.ActionInsert], target.actionFilters[schema.ActionInsert]):
 		return "its row filter changed"

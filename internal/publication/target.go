@@ -165,14 +165,17 @@ func (t *Table) PublishesAllRows(source Source, action schema.Action) bool {
 
 // Check returns the reason why the target cannot be replicated, with the remedy, or nil.
 func (t *Table) Check() error {
-	if table := t.findNonHeapSource(); table != nil {
+	if table := t.findNonHeapSource(); table != nil && t.members[table.OID].IsCompressed {
+		return fmt.Errorf("table %s is a chunk of a hypertable that TimescaleDB has compressed, whose changes cannot be decoded: on the publisher, "+
+			"remove the hypertable's compression policy and run decompress_chunk for its chunks, or remove the table from the publication", table.Name)
+	} else if table != nil {
 		return fmt.Errorf("table %s has a table access method other than heap, whose changes cannot be decoded: on the publisher, "+
 			"run ALTER TABLE %s SET ACCESS METHOD heap, or remove the table from the publication", table.Name, table.Name.Quote())
 	}
 	return t.newRoute(Source{Table: t.relation, Actions: t.Actions}, t.relation, false).getError()
 }
 
-// findNonHeapSource returns a source whose table access method is not heap, or nil.
+// findNonHeapSource returns a source that has schema.Relation.IsNonHeap, or nil.
 func (t *Table) findNonHeapSource() *schema.Table {
 	for _, source := range t.Sources {
 		if source.isNonHeap {

@@ -256,8 +256,8 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	}
 	if table.staging.RowCount >= minLargeRowCount {
 		finish += "PERFORM pgfanout.analyze_table(" + getRegclassSQL(table.source.Name) + ");"
-		// A trigger may need the indexes.
-		if !destination.IsSequential && index < maxRebuildTableCount {
+		// A trigger may need the indexes, and a new chunk copies them.
+		if !destination.IsSequential && !destination.IsHypertable() && index < maxRebuildTableCount {
 			insertCall = "insert_and_rebuild(" + getRegclassSQL(table.source.Name) + ", " + insert + ")"
 		}
 	}

@@ -52,6 +52,7 @@ type Table struct {
 	PartitionStrategy   schema.PartitionStrategy
 	PartitionColumns    []string
 	HasDefaultPartition bool
+	IsHypertable        bool
 	HasChildren         bool
 	HasRowSecurity      bool
 	IsPartition         bool
@@ -157,7 +158,7 @@ func (t *Table) IsPartitionOf(root *Table) bool {
 
 // GetSQLName returns the FROM item that selects exactly the table's rows.
 func (t *Table) GetSQLName() string {
-	if t.PartitionStrategy != 0 {
+	if t.PartitionStrategy != 0 || t.IsHypertable {
 		return t.Name.Quote()
 	}
 	return "ONLY " + t.Name.Quote()

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -36,7 +37,7 @@ const (
 		ARRAY(SELECT coalesce((SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum = number), '')
 			FROM unnest((SELECT partattrs::int2[] FROM pg_partitioned_table WHERE partrelid = c.oid)) number),
 		(SELECT partdefid <> 0 FROM pg_partitioned_table WHERE partrelid = c.oid) IS TRUE,
-		relhassubclass, relrowsecurity, relispartition, relhastriggers AND EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid),
+		` + sqlconn.IsHypertableSQL + `, relhassubclass, relrowsecurity, relispartition, relhastriggers AND EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid),
 		ARRAY(SELECT ` + ancestorNameSQL + ` FROM ancestors WHERE depth > 0 ORDER BY depth),
 		ARRAY(SELECT ancestor FROM ancestors WHERE depth > 0), ascii(relreplident::text), EXISTS (SELECT FROM pg_publication WHERE oid > 0),
 		(SELECT count(prattrs) > 0 FROM pg_publication_rel WHERE prrelid = ANY (ARRAY(SELECT ancestor FROM ancestors)))
@@ -205,7 +206,7 @@ func (r *catalogReader) queueTable(name schema.TableName) {
 	r.queueQuery(tableSQL, name, func(rows pgx.Rows) error {
 		r.catalog.Tables[name] = table
 		return rows.Scan(&table.OID, &table.PartitionStrategy, &table.PartitionColumns,
-			&table.HasDefaultPartition, &table.HasChildren, &table.HasRowSecurity, &table.IsPartition, &table.IsReferenced, &table.Ancestors, &table.AncestorOIDs,
+			&table.HasDefaultPartition, &table.IsHypertable, &table.HasChildren, &table.HasRowSecurity, &table.IsPartition, &table.IsReferenced, &table.Ancestors, &table.AncestorOIDs,
 			&table.Identity, &table.MayBePublished, &table.RefusesFullIdentity)
 	})
 	r.queueQuery(columnsSQL, name, func(rows pgx.Rows) error {

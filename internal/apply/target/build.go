@@ -21,7 +21,7 @@ func newTableBuilder(source *schema.Table, relation *relationRow) tableBuilder {
 		Source: source, OID: relation.OID, name: "ONLY " + source.Name.Quote(),
 		IsSequential: relation.HasTriggers || relation.HasRules, refusesMerge: relation.HasRules, statements: map[shape]string{},
 	}
-	if relation.IsPartitioned {
+	if relation.IsPartitioned || relation.IsHypertable {
 		t.name = source.Name.Quote()
 	}
 	return tableBuilder{t}

@@ -50,6 +50,7 @@ type relationRow struct {
 	OID            pg.OID
 	MemberOIDs     []pg.OID // see membersSQL
 	IsPartitioned  bool
+	IsHypertable   bool
 	IsWritable     bool
 	HasRowSecurity bool
 	HasTriggers    bool
@@ -77,7 +78,7 @@ type relationRow struct {
 }
 
 const relationSQL = `
-SELECT c.oid, members, c.relkind = 'p',
+SELECT c.oid, members, c.relkind = 'p', ` + sqlconn.IsHypertableSQL + `,
   ` + isWritableSQL + `,
   pg_catalog.row_security_active(c.oid),
   EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = ANY (members) AND tgenabled IN ('R', 'A')),

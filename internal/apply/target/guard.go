@@ -17,6 +17,7 @@ import (
 // nothing as a part of the statement that writes the rows. That cannot contain it if it
 //
 //   - writes a partitioned table, because it locks partitions only after the analysis;
+//   - writes a hypertable, whose compressed chunks accept only plain conditions;
 //   - runs as the table's owner, who has no access to the schema pgfanout; or
 //   - is a COPY or TRUNCATE, which is analyzed at each execution.
 //
@@ -59,7 +60,7 @@ func (t *Table) formatGuard(s *shape) string {
 
 // canContainGuard reports whether the statement of a shape can contain the table's guard.
 func (t *Table) canContainGuard(s *shape) bool {
-	return len(t.definition.guardStatements) > 0 && s.partition != nil && !t.IsPartitioned() && !t.isShapeOfOwner(s)
+	return len(t.definition.guardStatements) > 0 && s.partition != nil && !t.IsPartitioned() && !t.IsHypertable() && !t.isShapeOfOwner(s)
 }
 
 // deferGuard makes FinishTransaction evaluate the table's guard.

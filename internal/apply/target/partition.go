@@ -102,7 +102,7 @@ func (c *Column) parseConstant(constant string) string {
 }
 
 func (t tableBuilder) addPartitions(rows []partitionRow) {
-	t.root = &partition{name: t.Source.Name.Quote(), isLeaf: true, column: -1}
+	t.root = &partition{name: t.Source.Name.Quote(), isLeaf: !t.definition.relation.IsHypertable, column: -1}
 	partitions := map[pg.OID]*partition{}
 	for index, row := range rows {
 		added := &partition{name: row.Name, isLeaf: row.IsLeaf, column: t.findRoutingColumn(row.KeyColumn)}

@@ -94,6 +94,9 @@ func (t CopyGenerator) GetKeyDeletionSQL(name string, keyColumns []int) string {
 // IsSwappable reports whether the table is empty, and can be dropped for another with the same definition.
 // The default of an unpublished column prevents that if it may depend on the transaction that inserts the row.
 func (t *Table) IsSwappable(ctx context.Context, conn *pgx.Conn) (isSwappable bool, err error) {
+	if t.IsHypertable() { // queries would omit the rows that its own heap then has
+		return false, nil
+	}
 	publishedNumbers := make([]int16, len(t.Columns))
 	for index := range t.Columns {
 		publishedNumbers[index] = t.Columns[index].Number

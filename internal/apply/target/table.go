@@ -210,5 +210,8 @@ func (t *Table) GetMatchColumns() []int { return t.matchColumns }
 // GetSQLName returns the table's name for TRUNCATE, DELETE and SELECT.
 func (t *Table) GetSQLName() string { return t.name }
 
+// IsHypertable reports whether TimescaleDB stores the rows of the subscriber's table in chunks.
+func (t *Table) IsHypertable() bool { return t.definition.relation.IsHypertable }
+
 // IsPartitioned refers to the subscriber's table.
 func (t *Table) IsPartitioned() bool { return t.definition.relation.IsPartitioned }

@@ -234,7 +234,7 @@ func (w *Writer) scansBackward(t *Table, s *shape) bool {
 		columnType := t.Columns[index].columnType
 		return columnType.Kind == schema.KindBase && !columnType.hasEquality()
 	}
-	return t.Key != nil && s.partition.memberCount <= maxBackwardPartitionCount && (hasCompetitor || w.IsPruningBlocked.Load()) && !slices.ContainsFunc(t.Key, mayLackOperators)
+	return t.Key != nil && !t.IsHypertable() && s.partition.memberCount <= maxBackwardPartitionCount && (hasCompetitor || w.IsPruningBlocked.Load()) && !slices.ContainsFunc(t.Key, mayLackOperators)
 }
 
 // choosePlannerMode keeps the current mode for a statement that has the same plan in all, since a change costs a statement.

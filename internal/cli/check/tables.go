@@ -48,7 +48,7 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 			return err
 		}
 	}
-	return nil
+	return c.checkHypertables(ctx, s)
 }
 
 // checkStoredRows runs the checks that lock the table, or reports who prevents that.

@@ -22,7 +22,7 @@ var ErrNoTable = errors.New("the table does not exist on the subscriber")
 // FindSubscriberTable returns the OID of a table, and the FROM item that selects exactly its rows.
 func FindSubscriberTable(ctx context.Context, conn *pgx.Conn, name schema.TableName) (oid pg.OID, source string, err error) {
 	const query = `
-		SELECT c.oid, CASE c.relkind WHEN 'r' THEN 'ONLY ' ELSE '' END
+		SELECT c.oid, CASE WHEN c.relkind = 'r' AND NOT ` + sqlconn.IsHypertableSQL + ` THEN 'ONLY ' ELSE '' END
 		FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE n.nspname = $1 AND c.relname = $2`
 	err = conn.QueryRow(ctx, query, name.Namespace, name.Name).Scan(&oid, &source)
 	if errors.Is(err, pgx.ErrNoRows) {

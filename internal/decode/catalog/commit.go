@@ -31,6 +31,7 @@ func (m *Mirror) Commit(xid pg.XID, subXIDs []pg.XID) *schema.Change {
 	}
 	previous := m.listRelations(staleNodes)
 	m.discardDescriptors(staleNodes)
+	m.updateCompressedChunks(previous)
 	change := m.describeChange(open, previous, m.committed)
 	for oid := range previous {
 		m.committed.committed.packAttributes(oid)
@@ -204,5 +205,5 @@ func isTable(relation *Relation) bool { return relation != nil && relation.Kind 
 
 func areRelationsEqual(a, b schema.Relation) bool {
 	return a.Table.ID == b.Table.ID && a.Namespace == b.Namespace && a.Parent == b.Parent && a.IsPartitioned == b.IsPartitioned &&
-		a.IsNonHeap == b.IsNonHeap && a.IsDetachPending == b.IsDetachPending && reflect.DeepEqual(a.Definition, b.Definition)
+		a.IsNonHeap == b.IsNonHeap && a.IsCompressed == b.IsCompressed && a.IsDetachPending == b.IsDetachPending && reflect.DeepEqual(a.Definition, b.Definition)
 }

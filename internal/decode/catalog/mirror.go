@@ -30,8 +30,9 @@ type Mirror struct {
 	generation   uint64                  // counts the commits that changed a row
 	transactions map[pg.XID]*transaction // by top-level XID; only those with catalog changes
 
-	hasUnannouncedDefinitions bool        // the committed rows have unannouncedKey
-	encodedRows               codec.Parts // the checkpoint encoding of the committed rows, or nil if that is stale
+	compressedChunks          map[pg.OID]bool // see compression.go
+	hasUnannouncedDefinitions bool            // the committed rows have unannouncedKey
+	encodedRows               codec.Parts     // the checkpoint encoding of the committed rows, or nil if that is stale
 }
 
 func newMirror(database schema.Database, databaseOID pg.OID) *Mirror {
@@ -52,6 +53,7 @@ func (m *Mirror) buildDescriptors(rows store) {
 			rows.packAttributes(group.oid)
 		}
 	}
+	m.updateCompressedChunks(maps.Clone(m.committed.relations))
 	for id := range definitions {
 		m.layouts[id] = m.committed.buildLayout(catalogID(id))
 	}

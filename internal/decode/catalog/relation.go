@@ -100,7 +100,7 @@ func (v view) getNamespaceName(oid pg.OID) string {
 // descriptors builds and caches the descriptors of one view.
 type descriptors struct {
 	view
-	majorVersion    int
+	mirror          *Mirror
 	types           map[pg.OID]*typeEntry
 	relations       map[pg.OID]*Relation
 	files           map[fileKey]*Relation
@@ -114,7 +114,7 @@ type fileKey struct{ tablespace, fileNode pg.OID }
 
 func (m *Mirror) newDescriptors(source view, graph *dependencyGraph) *descriptors {
 	return &descriptors{
-		view: source, types: map[pg.OID]*typeEntry{}, relations: map[pg.OID]*Relation{}, files: map[fileKey]*Relation{}, graph: graph, majorVersion: m.database.MajorVersion,
+		view: source, types: map[pg.OID]*typeEntry{}, relations: map[pg.OID]*Relation{}, files: map[fileKey]*Relation{}, graph: graph, mirror: m,
 	}
 }
 
@@ -192,7 +192,8 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 		Table: table.Seal().Intern(), Namespace: namespace, Parent: d.findParent(class),
 		IsPartitioned: class.getByte(classKind) == classKindPartitioned,
 		// The access method of a partitioned table is only a default for new partitions.
-		IsNonHeap: class.getByte(classKind) == classKindTable && class.getOID(classAccessMethod) != heapAccessMethodOID,
+		IsNonHeap:    class.getByte(classKind) == classKindTable && class.getOID(classAccessMethod) != heapAccessMethodOID || d.mirror.compressedChunks[relation.OID],
+		IsCompressed: d.mirror.compressedChunks[relation.OID],
 	}
 	if links := d.listRows(pgInherits, class.getOID(classOID)); relation.Parent != 0 {
 		relation.IsDetachPending = links[0].getBool(inheritsIsDetachPending)

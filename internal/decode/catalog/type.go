@@ -45,7 +45,7 @@ func (d *descriptors) getType(oid pg.OID) *typeEntry {
 	if source, isFound := d.getObject(pgType, oid); isFound {
 		if built := d.buildType(oid, source); built.height < schema.MaxTypeDepth && built.nodeCount <= maxTypeNodeCount {
 			built.converter, _ = datum.NewConverter(built.descriptor, d) // the filter reports an unsupported type
-			if oid == datum.IntervalOID && d.majorVersion < datum.FirstInfiniteIntervalVersion {
+			if oid == datum.IntervalOID && d.mirror.database.MajorVersion < datum.FirstInfiniteIntervalVersion {
 				built.converter = rejectExtremeIntervals(built.converter)
 			}
 			d.types[oid] = built

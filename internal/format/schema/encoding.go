@@ -117,6 +117,14 @@ const (
 	changeHasLinks               // version 5: the indexes of the Relations with IsDetachPending, and TransientLinks follow
 )
 
+// storageFlags is the last byte of an encoded Relation.
+type storageFlags uint8
+
+const (
+	storageIsNonHeap storageFlags = 1 << iota
+	storageIsCompressed
+)
+
 // AppendChange appends the encoding of change.
 func AppendChange(dst []byte, change *Change) []byte {
 	database := &change.Database
@@ -143,7 +151,14 @@ func AppendChange(dst []byte, change *Change) []byte {
 	types := newTypeEncoder(sharesAllTypes)
 	dst = codec.AppendList(dst, change.Relations, func(dst []byte, relation Relation) []byte {
 		dst = codec.AppendInteger(types.appendTable(dst, relation.Table), relation.Namespace)
-		return codec.AppendBool(codec.AppendBool(codec.AppendInteger(dst, relation.Parent), relation.IsPartitioned), relation.IsNonHeap)
+		var storage storageFlags
+		if relation.IsNonHeap {
+			storage |= storageIsNonHeap
+		}
+		if relation.IsCompressed {
+			storage |= storageIsCompressed
+		}
+		return codec.AppendInteger(codec.AppendBool(codec.AppendInteger(dst, relation.Parent), relation.IsPartitioned), storage)
 	})
 	for _, oids := range [][]pg.OID{change.Dropped, change.Created, change.Rewritten} {
 		dst = codec.AppendList(dst, oids, codec.AppendInteger)
@@ -186,10 +201,13 @@ func ReadChange(r *codec.Reader) *Change {
 		},
 		Publications: codec.ReadList(r, readPublication),
 		Relations: codec.ReadList(r, func(r *codec.Reader) Relation {
-			return Relation{
+			relation := Relation{
 				Table: types.readTable(r).Intern(), Namespace: codec.ReadInteger[pg.OID](r),
-				Parent: codec.ReadInteger[pg.OID](r), IsPartitioned: r.ReadBool(), IsNonHeap: r.ReadBool(),
+				Parent: codec.ReadInteger[pg.OID](r), IsPartitioned: r.ReadBool(),
 			}
+			storage := codec.ReadInteger[storageFlags](r)
+			relation.IsNonHeap, relation.IsCompressed = storage&storageIsNonHeap != 0, storage&storageIsCompressed != 0
+			return relation
 		}),
 		Dropped:   codec.ReadList(r, codec.ReadInteger[pg.OID]),
 		Created:   codec.ReadList(r, codec.ReadInteger[pg.OID]),

@@ -45,7 +45,8 @@ type Relation struct {
 	Namespace     pg.OID
 	Parent        pg.OID // the partitioned table of which this is a partition, or 0
 	IsPartitioned bool
-	IsNonHeap     bool        // has another table access method than heap, so WAL may lack its changes
+	IsNonHeap     bool        // has another table access method than heap or IsCompressed, so WAL may lack its changes
+	IsCompressed  bool        // a chunk of TimescaleDB that has, or may have, rows in a compression table
 	Definition    *Definition // nil if it comes from a version 1 change log or checkpoint
 	// IsDetachPending holds between the two transactions of DETACH CONCURRENTLY. Only the second one clears Parent.
 	IsDetachPending bool

@@ -5,6 +5,7 @@ BEGIN
         SELECT xmin FROM pg_catalog.pg_rewrite WHERE ev_class = member
         UNION ALL SELECT xmin FROM pg_catalog.pg_trigger WHERE tgrelid = member
         UNION ALL SELECT xmin FROM pg_catalog.pg_inherits WHERE inhparent = member
+            AND (SELECT relkind = 'p' FROM pg_catalog.pg_class WHERE oid = member) -- a statement on a hypertable can create a child
         UNION ALL SELECT xmin FROM pg_catalog.pg_constraint WHERE conrelid = member AND contype = 'c') versions);
 END $$;
 
