@@ -98,6 +98,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 	a.catalogLocks.hasPrepared = a.progress.hasPrepared
 	a.files.progress = a.progress
 	a.files.relay = a.relay
+	a.files.logger = a.logger
 	if err := registerMetrics(registry, a.progress); err != nil {
 		return err
 	}
@@ -123,7 +124,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 		start := time.Now()
 		a.subscription, _ = a.reloadSubscription()
 		a.wasIdle = false
-		err := a.runSession(ctx)
+		err := a.files.handleSessionError(a.runSession(ctx))
 		if ctx.Err() != nil {
 			return nil
 		}

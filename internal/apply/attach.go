@@ -317,7 +317,7 @@ func (e partitionEditor) runAttachment(parent *ddl.Table, partition schema.Parti
 	} else if !isLossy {
 		var rangeErr error
 		var overlapped *ddl.Table
-		err := e.runRewrite(rewrittenOID, func() (err error) {
+		err := e.recordFileChanges(rewrittenOID, func() (err error) {
 			rangeErr, overlapped, err = e.attachOverRetired(parent, partition.Name, confined)
 			return err
 		})

@@ -27,15 +27,15 @@ func connectSubscriber(ctx context.Context, subscription *config.Subscription) (
 
 // connector opens the further connections of a session. It is safe for concurrent use.
 type connector struct {
-	ctx          context.Context // ends with the session
-	subscription *config.Subscription
-	store        *store.Store
-	epoch        store.Epoch
-	encoding     string // of the publisher
-	activity     *activity
-	poolLimit    *poolLimit
-	localWrites  *target.LocalWriteDetector
-	changes      *target.ChangeTracker
+	ctx           context.Context // ends with the session
+	subscription  *config.Subscription
+	store         *store.Store
+	epoch         store.Epoch
+	encoding      string // of the publisher
+	activity      *activity
+	poolLimit     *poolLimit
+	localWrites   *target.LocalWriteDetector
+	writtenLeaves *target.WrittenLeaves
 }
 
 // openConnection restarts the session with fewer writers if a connection pooler has too few connections.
@@ -99,7 +99,7 @@ func (c *connector) connectWriter() (writer *target.Writer, pid uint32, err erro
 	pipelineConn.OnProgress = func() { c.activity.responseCount.Add(1) }
 	return &target.Writer{
 		Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked, PlanSize: &c.activity.planSize, LocalWrites: c.localWrites,
-		HotRows: &c.activity.hotRows, Changes: c.changes,
+		HotRows: &c.activity.hotRows, WrittenLeaves: c.writtenLeaves,
 	}, pid, nil
 }
 

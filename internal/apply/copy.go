@@ -346,6 +346,10 @@ func (w *copyWriter) finishCopy() error {
 	if err := w.entry.runBinder((*tableBinder).addMissingLinks); err != nil {
 		return err
 	}
+	for _, source := range w.staged.ListSources() {
+		w.writer.Conn.ParseUnnamed(store.GetAcceptanceSQL(source.Name))
+		w.writer.Conn.QueueUnnamed()
+	}
 	w.store.ID.QueueConsentReset(w.writer.Conn)
 	w.store.ID.QueueFormerColumnRemoval(w.writer.Conn)
 	w.queueTablePositions()

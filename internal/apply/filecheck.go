@@ -1,15 +1,23 @@
 package apply
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
 )
 
 const (
@@ -19,85 +27,226 @@ const (
 	maxFileCheckPause    = 3 * time.Second
 	// finalFileCheckTimeout limits the delay of the applier's exit.
 	finalFileCheckTimeout = 2 * time.Second
+	// minCopyRetryDelay doubles with each failure of the same copy, up to maxCopyRetryDelay.
+	minCopyRetryDelay = time.Minute
+	maxCopyRetryDelay = 4 * time.Hour
 )
 
 // fileChecker reports the tables of the slice that were dropped, replaced, truncated or set UNLOGGED on the subscriber. The
-// stream continues, because the same command may be about to arrive from the publisher. It outlasts sessions.
+// stream continues, because the same command may be about to arrive from the publisher. A table whose files have changed without
+// such evidence, and without a proof that it is complete, is copied. The checker outlasts sessions.
 type fileChecker struct {
 	progress      *statusTracker
 	relay         *relayClient
+	logger        *slog.Logger
 	nextCheckTime time.Time
-	changes       target.ChangeTracker
+	horizon       store.FileHorizon
+	writtenLeaves target.WrittenLeaves
+	// stopLSN is the entry of the last stop, or 0. No copy starts before the subscriber has passed it, because that entry can
+	// explain a rewrite which the operator has run for it, or would have to become part of the copy.
+	stopLSN     pg.LSN
+	copiedNames []schema.TableName // of the last check
+	failedCopy  failedCopy
 	// mayClassifyPartitions is set once a session has run excludeLocalPartitions.
 	mayClassifyPartitions bool
 }
 
-// checkTables calls progress.startCheck, unless the last check is too recent.
-func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.ID) error {
-	startTime := time.Now()
-	if startTime.Before(c.nextCheckTime) {
-		return nil
-	}
-	c.progress.startCheck()
-	if c.mayClassifyPartitions {
-		if err := id.ClassifyUnrecordedPartitions(ctx, conn); err != nil {
-			return err
-		}
-	}
-	deletedOIDs, filledOIDs, updatedOIDs := c.changes.ListRecentTables()
-	tables, err := id.CheckChangedTableFiles(ctx, conn, deletedOIDs, filledOIDs, updatedOIDs)
-	if err != nil {
-		return err
-	}
-	unlogged, err := id.ListUnloggedTables(ctx, conn)
-	var cause *failure.Error
-	if err == nil && len(tables)+len(unlogged) > 0 {
-		cause, err = c.findFailure(ctx, conn, id, tables, unlogged)
-	}
-	if err == nil && len(tables) > 0 {
-		err = id.DeleteDanglingRecords(ctx, conn)
-	}
-	if err != nil {
-		return err
-	}
-	c.progress.setMissingRows(cause)
-	c.nextCheckTime = time.Now().Add(min(fileCheckPauseFactor*time.Since(startTime), maxFileCheckPause))
-	return nil
+// failedCopy is a copy that only a fileChecker has required. It is canceled, so that the stream continues.
+type failedCopy struct {
+	names      []schema.TableName // in UTF-8
+	cause      *failure.Error
+	retryDelay time.Duration
+	retryTime  time.Time
 }
 
-// runFinalCheck runs checkTables after ctx has ended, so that a dump of a stopped subscriber has no records of recently dropped tables,
-// and shows which tables have rows.
+// fileFindings has the tables of the slice that a check has not found complete.
+type fileFindings struct {
+	cause       *failure.Error     // of the first table that awaits an operator
+	copiedNames []schema.TableName // the tables that need a copy, in UTF-8
+	// isCopyDelayed reports that copiedNames lacks such tables, for stopLSN or because the relay cannot list the slice.
+	isCopyDelayed bool
+}
+
+func isRequiredByFileCheck(pending entry.PendingCopy) bool {
+	return pending == entry.PendingCopy{Table: pending.Table, Mode: entry.CopyModeWiden}
+}
+
+// handleSessionError returns a restart in place of the failure of a copy that only the checker has required.
+func (c *fileChecker) handleSessionError(err error) error {
+	settings := c.progress.getSettings()
+	stop, isStop := errors.AsType[*stopError](err)
+	isCopyFailure := isStop && stop.isCopy || protocol.HasCode(err, protocol.CodeBlocked)
+	if !isCopyFailure || len(c.copiedNames) == 0 || len(settings.CopyTables) == 0 ||
+		slices.ContainsFunc(settings.CopyTables, func(pending entry.PendingCopy) bool { return !isRequiredByFileCheck(pending) }) {
+		return err
+	}
+	if !slices.Equal(c.failedCopy.names, c.copiedNames) {
+		c.failedCopy = failedCopy{names: c.copiedNames}
+	}
+	failed := &c.failedCopy
+	failed.retryDelay = min(max(2*failed.retryDelay, minCopyRetryDelay), maxCopyRetryDelay)
+	failed.retryTime = time.Now().Add(failed.retryDelay)
+	described := newProblem(err, c.progress.subscription, settings.Encoding).cause
+	name := failed.names[0]
+	if slices.Contains(failed.names, described.Table) {
+		name = described.Table
+	}
+	failed.cause = failure.New(failure.CodeCopyRequired, "its files have changed on the subscriber, so it may lack rows; if it is complete, call pgfanout.accept_table for it; "+
+		"its automatic copy has failed: %s", described.Cause).WithTable(name)
+	c.copiedNames = nil
+	c.nextCheckTime = time.Time{}
+	return order.NewBoundedRestart("the automatic copy of table %s has failed", name)
+}
+
+// checkAtRecovery makes the pending copies that only a check has required equal to those that it now requires. pgfanout.accept_table
+// therefore cancels one. It requires the fence.
+func (c *fileChecker) checkAtRecovery(ctx context.Context, subscriberStore *store.Store, sequencer *order.Sequencer, stopLSN pg.LSN) error {
+	c.writtenLeaves.SetLeaves(nil) // a crash or a restore can have undone their records
+	c.stopLSN = stopLSN
+	if time.Now().Before(c.nextCheckTime) {
+		return nil
+	}
+	findings, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, sequencer.GetState().Position.LSN, true)
+	if err == nil {
+		err = subscriberStore.ResetWrittenLeaves(ctx)
+	}
+	if err == nil {
+		err = c.loadWrittenLeaves(ctx, subscriberStore.Conn, subscriberStore.ID)
+	}
+	settings := sequencer.GetSettings()
+	if err != nil || findings.isCopyDelayed || settings.Generation == 0 {
+		return err
+	}
+	required := map[entry.PendingCopy]bool{}
+	for _, name := range findings.copiedNames {
+		if name, err = encodeTableName(settings.Encoding, name); err != nil {
+			return err
+		}
+		required[entry.PendingCopy{Table: name, Mode: entry.CopyModeWiden}] = true
+	}
+	previous := settings.CopyTables
+	settings.CopyTables = slices.DeleteFunc(slices.Clone(previous), func(pending entry.PendingCopy) bool {
+		return isRequiredByFileCheck(pending) && !required[pending]
+	})
+	for _, pending := range settings.CopyTables {
+		delete(required, entry.PendingCopy{Table: pending.Table, Mode: entry.CopyModeWiden})
+	}
+	for pending := range required {
+		c.logger.Info("a table must be copied", "table", toUTF8(settings.Encoding, pending.Table.String()), "reason", "its files have changed on the subscriber, and nothing proves that it has all rows")
+		settings.CopyTables = append(settings.CopyTables, pending)
+	}
+	if slices.Equal(settings.CopyTables, previous) {
+		return nil
+	}
+	sequencer.SetSettings(settings)
+	return sequencer.StoreState()
+}
+
+// checkInSession ends the session if a table needs a copy, which the next one records.
+func (c *fileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id store.ID) error {
+	if time.Now().Before(c.nextCheckTime) {
+		return nil
+	}
+	findings, err := c.checkTables(ctx, conn, id, c.progress.getAppliedLSN(), false)
+	if err != nil {
+		return err
+	}
+	if len(findings.copiedNames) > 0 {
+		return order.NewRestart("the files of table %s have changed", findings.copiedNames[0])
+	}
+	return c.loadWrittenLeaves(ctx, conn, id)
+}
+
+// runFinalCheck runs after ctx has ended, so that a dump of a stopped subscriber has no records of recently dropped tables,
+// and maintenance finds a recent horizon.
 func (c *fileChecker) runFinalCheck(ctx context.Context, subscriberStore *store.Store) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalFileCheckTimeout)
 	defer cancel()
-	c.nextCheckTime = time.Time{}
-	if err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID); err != nil {
-		return err
-	}
-	return subscriberStore.MarkFilledLeaves(ctx)
+	_, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, c.progress.getAppliedLSN(), true)
+	return err
 }
 
-// findFailure forgets the tables that have left the slice, and describes the first of the others. While the
-// relay cannot list the slice, all tables count as part of it.
-func (c *fileChecker) findFailure(ctx context.Context, conn *pgx.Conn, id store.ID, tables []store.IncompleteTable, unlogged []store.UnloggedTable) (*failure.Error, error) {
+// checkTables calls progress.startCheck. mustStore is as in store.ID.CheckFilesSince.
+func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.ID, appliedLSN pg.LSN, mustStore bool) (findings fileFindings, err error) {
+	startTime := time.Now()
+	c.progress.startCheck()
+	if c.mayClassifyPartitions {
+		if err = id.ClassifyUnrecordedPartitions(ctx, conn); err != nil {
+			return findings, err
+		}
+	}
+	check, err := id.CheckFilesSince(ctx, conn, c.horizon, mustStore)
+	if err != nil {
+		return findings, err
+	}
+	c.horizon = check.Horizon
+	unlogged, err := id.ListUnloggedTables(ctx, conn)
+	if err == nil && len(check.Tables)+len(unlogged) > 0 {
+		findings, err = c.classifyTables(ctx, conn, id, check.Tables, unlogged)
+	}
+	if err == nil && len(check.Tables) > 0 {
+		err = id.DeleteDanglingRecords(ctx, conn)
+	}
+	if err != nil {
+		return findings, err
+	}
+	switch {
+	case len(findings.copiedNames) == 0:
+	case c.stopLSN != 0 && appliedLSN <= c.stopLSN:
+		findings.copiedNames, findings.isCopyDelayed = nil, true
+	case slices.Equal(findings.copiedNames, c.failedCopy.names) && time.Now().Before(c.failedCopy.retryTime):
+		findings.copiedNames = nil
+		findings.addCause(c.failedCopy.cause)
+	}
+	c.copiedNames = findings.copiedNames
+	c.progress.setFileFindings(findings)
+	if len(findings.copiedNames) == 0 {
+		c.nextCheckTime = time.Now().Add(min(fileCheckPauseFactor*time.Since(startTime), maxFileCheckPause))
+	}
+	return findings, nil
+}
+
+func (c *fileChecker) loadWrittenLeaves(ctx context.Context, conn *pgx.Conn, id store.ID) error {
+	isWritten := map[target.Leaf]bool{}
+	err := id.VisitWrittenLeaves(ctx, conn, func(table, leaf pg.OID) { isWritten[target.Leaf{TableOID: table, OID: leaf}] = true })
+	if err == nil {
+		c.writtenLeaves.SetLeaves(isWritten)
+	}
+	return err
+}
+
+// classifyTables forgets the tables that have left the slice. While the relay cannot list the slice, all tables count as part
+// of it, and none is copied.
+func (c *fileChecker) classifyTables(ctx context.Context, conn *pgx.Conn, id store.ID, tables []store.IncompleteTable, unlogged []store.UnloggedTable) (fileFindings, error) {
 	relayCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	slice, relayErr := c.relay.getClient().GetOrigins(relayCtx, c.progress.subscription)
+	var findings fileFindings
+	isInSlice := func(name schema.TableName) bool { return relayErr != nil || containsTable(slice, name.Quote()) }
 	for _, table := range tables {
-		if relayErr != nil || containsTable(slice, table.Name.Quote()) {
-			return failure.New(failure.CodeCopyRequired, "%s on the subscriber, which therefore lacks rows that were replicated", table.Cause).WithTable(table.Name), nil
-		}
-		if err := id.ForgetTableFiles(ctx, conn, table.OID); err != nil {
-			return nil, err
+		switch {
+		case !isInSlice(table.Name):
+			if err := id.ForgetTableFiles(ctx, conn, table.OID); err != nil {
+				return findings, err
+			}
+		case !table.IsUnproven:
+			findings.addCause(failure.New(failure.CodeCopyRequired, "%s on the subscriber, which therefore lacks rows that were replicated", table.Cause).WithTable(table.Name))
+		case slices.ContainsFunc(unlogged, func(other store.UnloggedTable) bool { return other.Name == table.Name }): // the copy follows SET LOGGED
+		case relayErr != nil:
+			findings.isCopyDelayed = true
+		default:
+			findings.copiedNames = append(findings.copiedNames, table.Name)
 		}
 	}
 	for _, table := range unlogged {
-		if relayErr != nil || containsTable(slice, table.Name.Quote()) {
-			return target.NewUnloggedFailure(table.Name, table.LeafName), nil
+		if isInSlice(table.Name) {
+			findings.addCause(target.NewUnloggedFailure(table.Name, table.LeafName))
 		}
 	}
-	return nil, nil
+	return findings, nil
 }
+
+func (f *fileFindings) addCause(cause *failure.Error) { f.cause = cmp.Or(f.cause, cause) }
 
 // acceptReleasedNames keeps the fileChecker from reporting the tables that the publisher has dropped or renamed.
 func (e tableNamer) acceptReleasedNames() error {
@@ -107,34 +256,27 @@ func (e tableNamer) acceptReleasedNames() error {
 			continue
 		}
 		if table := e.catalog.Tables[change.Before.Table.Name]; table != nil {
-			err = e.store.AcceptTable(e.sessionContext, table.OID)
+			err = e.store.RecordRelease(e.sessionContext, table.OID)
 		}
 	}
 	return err
 }
 
-// runRewrite calls run, whose statements may give table and its descendants new files, and keeps the fileChecker from reporting those.
-// table is 0 if they rewrite none.
-func (e *ddlRunner) runRewrite(table pg.OID, run func() error) error {
+// recordFileChanges is store.Store.RecordFileChanges. table is 0 if run changes no file.
+func (e *ddlRunner) recordFileChanges(table pg.OID, run func() error) error {
 	if table == 0 {
 		return run()
 	}
-	files, err := e.store.ReadTableFiles(e.sessionContext, table)
-	if err == nil {
-		err = run()
-	}
-	if err != nil {
-		return err
-	}
-	return e.store.AcceptEmptyRewrites(e.sessionContext, files)
+	return e.store.RecordFileChanges(e.sessionContext, table, run)
 }
 
-// setMissingRows records the result of a fileChecker, which is nil if all tables are complete.
-func (p *statusTracker) setMissingRows(cause *failure.Error) {
+// setFileFindings records the result of a fileChecker.
+func (p *statusTracker) setFileFindings(findings fileFindings) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.hasUnprovenTable = len(findings.copiedNames) > 0 || findings.isCopyDelayed
 	p.missingRows = nil
-	if cause != nil {
-		p.missingRows = newProblem(cause, p.subscription, "")
+	if findings.cause != nil {
+		p.missingRows = newProblem(findings.cause, p.subscription, "")
 	}
 }

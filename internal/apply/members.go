@@ -39,14 +39,13 @@ func (e partitionEditor) followMembers(change *schema.TableChange) error {
 	if err = e.renameMembers(change, root); err != nil {
 		return err
 	}
-	omitted, err := e.attachMembers(change, root, change.Partitions, ignoredStates)
-	if err == nil && len(omitted) > 1 && change.Rows == schema.RowsCopied {
-		err = e.exchangeRanges(change, root, omitted)
-	}
-	if err != nil {
+	return e.recordFileChanges(root.OID, func() error {
+		omitted, err := e.attachMembers(change, root, change.Partitions, ignoredStates)
+		if err == nil && len(omitted) > 1 && change.Rows == schema.RowsCopied {
+			err = e.exchangeRanges(change, root, omitted)
+		}
 		return err
-	}
-	return e.store.AcceptTable(e.sessionContext, root.OID)
+	})
 }
 
 // exchangeRanges attaches members that need each other's ranges: all of them, or none.

@@ -171,7 +171,7 @@ func recordFinalNames(ctx context.Context, conn *pgx.Conn) error {
 func (m *monitor) confirmProgress(ctx context.Context) (err error) {
 	// The session that follows a copy records its tables, and no earlier check may satisfy a wait.
 	if !m.progress.isCopying() {
-		if err = m.files.checkTables(ctx, m.conn, m.store.ID); err != nil {
+		if err = m.files.checkInSession(ctx, m.conn, m.store.ID); err != nil {
 			return err
 		}
 	}

@@ -67,18 +67,27 @@ func RequestCopy(ctx context.Context, subscription *config.Subscription, names [
 				return cmp.Or(s.RequireUnpromoted(ctx), errNotStarted)
 			}
 			for _, name := range names {
-				for _, part := range []*string{&name.Namespace, &name.Name} {
-					converted, err := datum.FromUTF8(state.Encoding, *part)
-					if err != nil {
-						return err
-					}
-					*part = string(converted)
+				name, err := encodeTableName(state.Encoding, name)
+				if err != nil {
+					return err
 				}
 				state.AddPendingCopy(entry.PendingCopy{Table: name, Mode: entry.CopyModeWiden, IsRequested: true})
 			}
 			return nil
 		})
 	})
+}
+
+// encodeTableName converts a name from UTF-8.
+func encodeTableName(encoding string, name schema.TableName) (schema.TableName, error) {
+	for _, part := range []*string{&name.Namespace, &name.Name} {
+		converted, err := datum.FromUTF8(encoding, *part)
+		if err != nil {
+			return name, err
+		}
+		*part = string(converted)
+	}
+	return name, nil
 }
 
 // Progress is a subscription's state as its subscriber stores it.

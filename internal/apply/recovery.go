@@ -93,7 +93,7 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	if err = subscriberStore.RebindRestoredColumns(ctx); err != nil {
 		return nil, err
 	}
-	if err = a.files.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID); err != nil {
+	if err = a.files.checkAtRecovery(ctx, subscriberStore, sequencer, stopLSN); err != nil {
 		return nil, err
 	}
 	state := sequencer.GetState()

@@ -28,9 +28,16 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 	if err != nil {
 		return err
 	}
-	if err = e.store.AcceptTable(e.sessionContext, table.OID); err != nil {
-		return err
+	err = e.recordFileChanges(table.OID, func() error { return e.applyRemovals(change, changed, table) })
+	for _, removal := range change.Removals {
+		if err == nil && !removal.IsUnpublished {
+			err = e.store.RecordRemoval(e.sessionContext, table.OID, removal)
+		}
 	}
+	return err
+}
+
+func (e rowRemover) applyRemovals(change *schema.TableChange, changed *changedTable, table *ddl.Table) (err error) {
 	var mergedConditions []string
 	for _, removal := range change.Removals {
 		condition := "true"

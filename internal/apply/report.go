@@ -38,7 +38,7 @@ func (p *statusTracker) getReport() protocol.Report {
 	if p.total.Time != 0 {
 		report.AppliedTime = p.total.Time.ToTime()
 	}
-	report.Check = &protocol.StateCheck{After: p.checkTimes.checkedAfter, HasPendingCopy: p.getMark().hasPendingCopy || p.confirmed.hasPendingCopy || p.hasManyStagingTables.Load()}
+	report.Check = &protocol.StateCheck{After: p.checkTimes.checkedAfter, HasPendingCopy: p.getMark().hasPendingCopy || p.confirmed.hasPendingCopy || p.hasManyStagingTables.Load() || p.hasUnprovenTable}
 	if p.hasSeveralHosts {
 		report.Check.After = min(report.Check.After, p.checkTimes.hostsCheckedAfter)
 	}

@@ -117,7 +117,7 @@ func (e *ddlRunner) addTableToRefusal(err error) error {
 func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 	// ALTER COLUMN TYPE has a ScannedTable. A new column rewrites AlteredTable if its domain has a constraint.
 	table := cmp.Or(statement.ScannedTable, statement.AlteredTable)
-	return e.runRewrite(table, func() error { return e.dispatchStatement(statement) })
+	return e.recordFileChanges(table, func() error { return e.dispatchStatement(statement) })
 }
 
 func (e *ddlRunner) dispatchStatement(statement ddl.Statement) error {

@@ -258,7 +258,7 @@ func (s *session) startParts(info *protocol.StreamInfo, recovered *recoveredStat
 	s.encoding = info.Encoding
 	connector := &connector{
 		ctx: s.group.ctx, subscription: s.subscription, store: s.control.store, epoch: s.epoch, encoding: info.Encoding,
-		activity: s.control.activity, poolLimit: &s.poolLimit, localWrites: &s.localWrites, changes: &s.files.changes,
+		activity: s.control.activity, poolLimit: &s.poolLimit, localWrites: &s.localWrites, writtenLeaves: &s.files.writtenLeaves,
 	}
 	if s.fillfactors == nil || s.fillfactors.id != connector.store.ID {
 		s.fillfactors = newFillfactorAdjuster(connector.store.ID, s.logger)

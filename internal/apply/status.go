@@ -75,12 +75,13 @@ type statusTracker struct {
 	// sessions that do not reach that transaction, as while an operator's command fences the applier.
 	stop *problem
 	// answeredAt is when the subscriber last completed a batch or a check of the monitor.
-	answeredAt      time.Time
-	missingRows     *problem // set by fileChecker
-	checkTimes      checkTimes
-	hasSeveralHosts bool
-	followedEpoch   protocol.FollowedEpoch
-	lossReport      error // a relay's answer that the slot is lost
+	answeredAt       time.Time
+	missingRows      *problem // set by fileChecker
+	hasUnprovenTable bool     // likewise
+	checkTimes       checkTimes
+	hasSeveralHosts  bool
+	followedEpoch    protocol.FollowedEpoch
+	lossReport       error // a relay's answer that the slot is lost
 }
 
 func newStatusTracker(subscription string) *statusTracker {

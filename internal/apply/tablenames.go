@@ -396,7 +396,7 @@ func (e tableNamer) releaseName(table *ddl.Table) error {
 	if err = tableClaimer(e).recordOwnership(table, store.ObjectRetired, table.Ownership.PublisherOID); err != nil {
 		return err
 	}
-	if err = e.store.AcceptTable(e.sessionContext, table.OID); err != nil {
+	if err = e.store.RecordRelease(e.sessionContext, table.OID); err != nil {
 		return err
 	}
 	return e.runRequired(func(g *ddl.Generator) { g.ReleaseName(table) })

@@ -21,3 +21,5 @@ The check also reads a leaf's layout in the snapshot of its file number. A rewri
 
 **Test.** `testbed/bugs/ddl/converted_empty_table_counts_as_truncated.sh`, with the variants `existing`, `domain` and `partition`. Each ends with a `TRUNCATE` on the subscriber
 that a rewrite must not hide. No variant has the alignment. That last step first used `timestamptz`, which causes a copy and so restores the rows.
+
+**Closed** by [a proof or a copy](../decisions/changed-files.md), which replaces the rules above.

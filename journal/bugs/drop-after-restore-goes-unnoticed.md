@@ -14,3 +14,5 @@ It remains **open** for a dump without them, whose `has_rows` can be outdated, s
 **Test.** That script, which failed before the fix, and runs the remedy.
 
 **Cost.** One more scan of `pgfanout.table_files` for each check. A restore into fewer partitions needs `accept_table`.
+
+**Closed** by [a proof or a copy](../decisions/changed-files.md), which replaces the rules above.

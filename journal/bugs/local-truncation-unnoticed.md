@@ -11,3 +11,5 @@
 **Test.** `testbed/compat/testdata/lost_rows.txt`.
 
 **Cost.** Each check reads the size of every empty table.
+
+**Closed** by [a proof or a copy](../decisions/changed-files.md), which replaces the rules above.

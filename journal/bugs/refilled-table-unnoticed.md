@@ -41,3 +41,5 @@ foreign partition hid the loss. It was undone for the rest, which was worse than
 - Each `pg_repack` of a subscriber scanned the publisher's table, and yet a trigger, a lock or any failure of the scan let `wait` succeed.
 
 An automatic copy instead would delete the subscriber's own rows.
+
+**Closed** by [a proof or a copy](../decisions/changed-files.md), which replaces the rules above.

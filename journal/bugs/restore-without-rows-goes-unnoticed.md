@@ -18,3 +18,5 @@ the applier does not reach in one second. A proof there would need a write befor
 
 **Cost.** The exit of an applier reads each leaf, within the two seconds of its final check. A table whose rows are all deleted locally between
 that exit and the dump stops the restored subscriber, until `resync --table` or `accept_table`.
+
+**Closed** by [a proof or a copy](../decisions/changed-files.md), which replaces the rules above.

@@ -7,6 +7,6 @@ The same holds for a dropped partition. `verify` finds the rows, and `resync --t
 
 **Cause.** A row of `pgfanout.accepted_tables` does not name the accepted files, so `check_table_files` accepts those that the table has at the next check.
 
-**Status.** Open.
+**Fix.** An acceptance [names its files](../decisions/changed-files.md).
 
 **Test.** `testbed/bugs/ddl/truncate_after_replicated_rewrite_goes_unnoticed.sh`.

@@ -16,3 +16,5 @@ A restore that loaded no row of a table, or whose statistics a crash has erased,
 **Cost.** One check in `adopt`, and one more probe of each leaf after a parallel restore.
 
 A [later fix](restore-without-rows-goes-unnoticed.md) covers a restore that loads no rows.
+
+**Closed** by [a proof or a copy](../decisions/changed-files.md), which replaces the rules above.

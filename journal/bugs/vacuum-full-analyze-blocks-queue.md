@@ -1,4 +1,4 @@
-# `VACUUM (FULL, ANALYZE)` of an emptied queue counted as TRUNCATE (open without an index)
+# `VACUUM (FULL, ANALYZE)` of an emptied queue counted as TRUNCATE
 
 **Found by** an independent test of applications, by a model (`applications/vacuum_full_analyze_of_queue_blocks`). Release 0.3.0 does not have it.
 
@@ -15,3 +15,5 @@ An independent test of this fix, by a model, showed that so do a `TRUNCATE` and 
 (`returns/vacuum_full_hides_truncate_after_delete`, which is expected to fail). Both cases leave the same state. The fix stays, because the false stop needed only routine maintenance.
 
 **Test.** The script. `VARIANT=keyless` is expected to fail: without an index, both commands leave the same state.
+
+**Closed** by [a proof or a copy](../decisions/changed-files.md), which replaces the rules above.

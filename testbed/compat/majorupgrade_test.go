@@ -24,7 +24,7 @@ func TestSubscriberContinuesAfterMajorUpgrade(t *testing.T) {
 					GRANT SET ON PARAMETER session_replication_role TO applier`,
 				"subscriber_role applier", "start", "converge",
 				"p> INSERT INTO item VALUES (1, 'new', 1); ALTER TABLE item DROP code, ADD note text", "converge",
-				"expect SELECT count(*) FROM pgfanout.table_files => 1", "kill applier")
+				"expect SELECT count(*) FROM pgfanout.leaf_files => 1", "kill applier")
 
 			subscriber := s.top.Subscribers[0]
 			destination := pgserver.StartForTest(t, pgserver.Options{InitdbArguments: []string{"--data-checksums"}})

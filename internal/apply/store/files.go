@@ -2,7 +2,7 @@ package store
 
 import (
 	"context"
-	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -10,41 +10,73 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// IncompleteTable is a replicated table that has lost rows through DDL on the subscriber.
+// IncompleteTable is a replicated table that can have lost rows through DDL or a restore on the subscriber; see functions/table_files.sql.
 type IncompleteTable struct {
 	OID   pg.OID
 	Name  schema.TableName // in UTF-8
 	Cause string
+	// IsUnproven reports that the table may be complete. Otherwise it has evidently lost rows.
+	IsUnproven bool
+}
+
+// FileHorizon is the xmin of a snapshot before a check. Its zero value is unknown.
+type FileHorizon struct {
+	xmin int64
+	// serverStartTime keeps another server from using xmin.
+	serverStartTime time.Time
+}
+
+// FileCheck is the result of a comparison of the files with their records.
+type FileCheck struct {
+	Tables  []IncompleteTable // each once, in the order of their OIDs
+	Horizon FileHorizon
 }
 
 // CheckTableFiles compares the files of the replicated tables with those of the last call. It returns a
 // table until a transaction calls pgfanout.accept_table for it, or until ForgetTableFiles.
 func (id ID) CheckTableFiles(ctx context.Context, conn *pgx.Conn) ([]IncompleteTable, error) {
-	return id.CheckChangedTableFiles(ctx, conn, nil, nil, nil)
+	check, err := id.CheckFilesSince(ctx, conn, FileHorizon{}, true)
+	return check.Tables, err
 }
 
-// CheckChangedTableFiles is CheckTableFiles with the tables that the stream can have emptied, filled or updated since the last call.
-func (id ID) CheckChangedTableFiles(ctx context.Context, conn *pgx.Conn, deletedOIDs, filledOIDs, updatedOIDs []pg.OID) ([]IncompleteTable, error) {
-	rows, _ := conn.Query(ctx, "SELECT DISTINCT * FROM pgfanout.check_table_files($1, $2, $3, $4) ORDER BY 1, 4", id, deletedOIDs, filledOIDs, updatedOIDs) // CollectRows returns the error
-	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (table IncompleteTable, err error) {
-		var namespace, name []byte
-		err = row.Scan(&table.OID, &namespace, &name, &table.Cause)
-		table.Name = schema.TableName{Namespace: string(namespace), Name: string(name)}
-		return table, err
+// CheckFilesSince is CheckTableFiles with the horizon of an earlier call. Without mustStore, it writes nothing on an idle subscriber.
+func (id ID) CheckFilesSince(ctx context.Context, conn *pgx.Conn, last FileHorizon, mustStore bool) (check FileCheck, err error) {
+	batch := &pgx.Batch{}
+	batch.Queue("SELECT pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::text::int8, pg_catalog.pg_postmaster_start_time()").
+		QueryRow(func(row pgx.Row) error { return row.Scan(&check.Horizon.xmin, &check.Horizon.serverStartTime) })
+	batch.Queue(`SELECT DISTINCT ON (lost_oid) * FROM pgfanout.check_leaf_files($1, CASE WHEN pg_catalog.pg_postmaster_start_time() = $3 THEN $2::int8 END, $4)
+		ORDER BY lost_oid, needs_copy, cause`, id, last.xmin, last.serverStartTime, mustStore).Query(func(rows pgx.Rows) (err error) {
+		check.Tables, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (table IncompleteTable, err error) {
+			var namespace, name []byte
+			err = row.Scan(&table.OID, &namespace, &name, &table.Cause, &table.IsUnproven)
+			table.Name = schema.TableName{Namespace: string(namespace), Name: string(name)}
+			return table, err
+		})
+		return err
 	})
+	err = conn.SendBatch(ctx, batch).Close()
+	return check, err
 }
 
-// MarkFilledLeaves records which leaves have rows, so that CheckTableFiles notices a restore that lacks them. It must be the last
-// write of a session. The fence lock awaits the transactions that its closed connections may still commit.
-func (s *Store) MarkFilledLeaves(ctx context.Context) error {
-	_, err := s.Conn.Exec(ctx, fmt.Sprintf(`SET LOCAL lock_timeout = '1s'; SET LOCAL synchronous_commit = off;
-		SELECT pg_catalog.pg_advisory_xact_lock(%d); SELECT pgfanout.mark_filled_leaves(%d)`, s.ID.getLockKey(lockFence, 0), s.ID))
+// ResetWrittenLeaves records which written leaves are empty again. It requires the fence.
+func (s *Store) ResetWrittenLeaves(ctx context.Context) error {
+	_, err := s.Conn.Exec(ctx, "SELECT pg_catalog.set_config('synchronous_commit', 'off', true), pgfanout.reset_written_leaves($1)", s.ID)
+	return err
+}
+
+// VisitWrittenLeaves visits the leaves that are recorded as possibly having replicated rows.
+func (id ID) VisitWrittenLeaves(ctx context.Context, conn *pgx.Conn, visit func(table, leaf pg.OID)) error {
+	var tables, leaves []pg.OID
+	err := conn.QueryRow(ctx, "SELECT array_agg(recorded_oid), array_agg(leaf_oid) FROM pgfanout.leaf_files WHERE subscription_id = $1 AND is_written", id).Scan(&tables, &leaves)
+	for index := range min(len(tables), len(leaves)) {
+		visit(tables[index], leaves[index])
+	}
 	return err
 }
 
 // ForgetTableFiles discards what CheckTableFiles has recorded of a table.
 func (id ID) ForgetTableFiles(ctx context.Context, conn *pgx.Conn, table pg.OID) error {
-	_, err := conn.Exec(ctx, "DELETE FROM pgfanout.table_files WHERE subscription_id = $1 AND recorded_oid = $2", id, table)
+	_, err := conn.Exec(ctx, "DELETE FROM pgfanout.leaf_files WHERE subscription_id = $1 AND recorded_oid = $2", id, table)
 	return err
 }
 
@@ -61,49 +93,49 @@ func DropUnusedExecutors(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-// AcceptTable makes the next CheckTableFiles take a replicated table, or one that has replaced it, as complete. The rows that the transaction has
+// AcceptTable declares that a replicated table, or one that has replaced it, is complete with its present files. The rows that the transaction has
 // inserted into its partitions count as the subscription's.
 func (id ID) AcceptTable(ctx context.Context, conn *pgx.Conn, table schema.TableName) error {
-	_, err := conn.Exec(ctx, `SELECT pgfanout.accept_table(c.oid), pgfanout.record_all_written_partitions()
+	_, err := conn.Exec(ctx, `SELECT pgfanout.accept_files(c.oid), pgfanout.record_all_written_partitions()
 		FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = $2::text::regclass
 			AND (EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = c.oid)
-				OR EXISTS (SELECT FROM pgfanout.table_files WHERE (subscription_id, namespace_name, table_name) = ($1, nspname, relname)))`, id, table.Quote())
+				OR EXISTS (SELECT FROM pgfanout.leaf_files WHERE (subscription_id, namespace_name, table_name) = ($1, nspname, relname)))`, id, table.Quote())
 	return err
 }
 
-// TableFiles is the state of a table and its descendants before a statement that may rewrite them.
-type TableFiles struct {
-	memberOIDs, fileNodes []pg.OID
-	// completeOIDs lists the replicated tables with such a member in which CheckTableFiles has no change left to examine.
-	completeOIDs []pg.OID
+// GetAcceptanceSQL returns the statement that declares a table complete with the files that it then has.
+func GetAcceptanceSQL(table schema.TableName) string {
+	return "SELECT pgfanout.accept_files(" + pg.QuoteLiteral(table.Quote()) + "::pg_catalog.regclass)"
 }
 
-// ReadTableFiles returns the argument of AcceptEmptyRewrites.
-func (s *Store) ReadTableFiles(ctx context.Context, table pg.OID) (files TableFiles, err error) {
-	err = s.Conn.QueryRow(ctx, `
-		WITH RECURSIVE tree (member) AS (SELECT $2::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
-		SELECT array_agg(oid), array_agg(relfilenode), ARRAY(SELECT table_oid::oid FROM pgfanout.replicated_tables r
-			WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(TABLE tree UNION SELECT relid::oid FROM pg_partition_ancestors($2::oid)))
-				AND (table_oid IN (TABLE pgfanout.accepted_tables) OR NOT EXISTS (
-					SELECT FROM pgfanout.table_files WHERE subscription_id = $1 AND recorded_oid = r.table_oid AND (is_truncated OR is_unlogged
-						OR file_node IS DISTINCT FROM (SELECT relfilenode FROM pg_class WHERE oid = leaf_oid)
-						OR NOT EXISTS (SELECT FROM pg_class WHERE oid = recorded_oid AND relname = table_name
-							AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = namespace_name))
-						OR leaf_oid <> recorded_oid AND recorded_oid NOT IN (SELECT relid::oid FROM pg_partition_ancestors(leaf_oid))))))
-		FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree))`, s.ID, table).Scan(&files.memberOIDs, &files.fileNodes, &files.completeOIDs)
-	return files, err
+// RecordRelease records that the publisher has dropped or renamed a table, which may therefore lose its name.
+func (s *Store) RecordRelease(ctx context.Context, table pg.OID) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.file_changes (kind, table_oid, recorded_oid) VALUES ('released', $1::oid, $1::oid)", table)
+	return err
 }
 
-// AcceptEmptyRewrites is AcceptTable for the tables that have received a new, empty file since earlier. CheckTableFiles would take that
-// for a TRUNCATE if a lock has kept it from reading the former file. It still examines a table that it has last seen with rows.
-func (s *Store) AcceptEmptyRewrites(ctx context.Context, earlier TableFiles) error {
-	_, err := s.Conn.Exec(ctx, `
-		WITH emptied AS MATERIALIZED (SELECT root, leaf FROM unnest($2::oid[], $3::oid[]) earlier (leaf, file_node),
-			LATERAL (SELECT leaf UNION SELECT relid::oid FROM pg_partition_ancestors(leaf)) roots (root)
-			WHERE root = ANY ($4::oid[]) AND CASE WHEN pg_relation_filenode(leaf) <> file_node THEN pg_relation_size(leaf) = 0 END)
-		SELECT pgfanout.accept_table(root) FROM emptied GROUP BY root HAVING root IN (SELECT table_oid::oid FROM pgfanout.accepted_tables)
-			OR bool_or((SELECT has_rows FROM pgfanout.table_files WHERE (subscription_id, recorded_oid, leaf_oid) = ($1, root, leaf))) IS NOT TRUE`,
-		s.ID, earlier.memberOIDs, earlier.fileNodes, earlier.completeOIDs)
+// RecordRemoval follows a removal of rows from a table, after which an earlier loss of those rows no longer matters.
+func (s *Store) RecordRemoval(ctx context.Context, table pg.OID, removal schema.Removal) (err error) {
+	if removal.Bound != nil && len(removal.Bound.Terms) == 0 {
+		_, err = s.Conn.Exec(ctx, "SELECT pgfanout.accept_files($1::oid)", table)
+	} else {
+		_, err = s.Conn.Exec(ctx, "SELECT pgfanout.record_removal($1, $2, $3)", table, removal.Partition.Namespace, removal.Partition.Name)
+	}
+	return err
+}
+
+// RecordFileChanges calls run, whose statements may replace, add or remove the files of table and its descendants, but lose no row.
+// It records the result in the open transaction.
+func (s *Store) RecordFileChanges(ctx context.Context, table pg.OID, run func() error) error {
+	var roots, leaves, fileNodes []pg.OID
+	err := s.Conn.QueryRow(ctx, "SELECT array_agg(root), array_agg(leaf), array_agg(file_node) FROM pgfanout.list_descendant_files($1, $2)", s.ID, table).
+		Scan(&roots, &leaves, &fileNodes)
+	if err == nil {
+		err = run()
+	}
+	if err == nil {
+		_, err = s.Conn.Exec(ctx, "SELECT pgfanout.record_file_changes($1, $2, $3, $4, $5)", s.ID, table, roots, leaves, fileNodes)
+	}
 	return err
 }
 
@@ -116,7 +148,7 @@ type UnloggedTable struct {
 // ListUnloggedTables returns those that the last CheckTableFiles has found.
 func (id ID) ListUnloggedTables(ctx context.Context, conn *pgx.Conn) ([]UnloggedTable, error) {
 	rows, _ := conn.Query(ctx, `SELECT convert_to(namespace_name, 'UTF8'), convert_to(table_name, 'UTF8'), convert_to(format('%s.%I', relnamespace::regnamespace, relname), 'UTF8')
-		FROM pgfanout.table_files JOIN pg_class ON oid = leaf_oid WHERE subscription_id = $1 AND is_unlogged ORDER BY oid`, id) // CollectRows returns the error
+		FROM pgfanout.leaf_files JOIN pg_class ON oid = leaf_oid WHERE subscription_id = $1 AND is_unlogged ORDER BY oid`, id) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (UnloggedTable, error) {
 		var namespace, name, leafName []byte
 		err := row.Scan(&namespace, &name, &leafName)

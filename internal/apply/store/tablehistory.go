@@ -72,7 +72,7 @@ func (id ID) GetCopyRecordSQL(regclassSQL string, isFullyPublished bool) string 
 	return fmt.Sprintf(`PERFORM pgfanout.claim_keys(ARRAY(WITH RECURSIVE tree (member) AS (SELECT %s::oid UNION ALL
 				SELECT pg_catalog.unnest(ARRAY(SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = member))
 				FROM tree WHERE pg_catalog.pg_partition_root(member) IS NOT NULL)
-			SELECT 'table ' || member FROM tree)), pgfanout.accept_table(%[1]s);
+			SELECT 'table ' || member FROM tree));
 		IF pgfanout.find_other_writer(%s) IS NOT NULL THEN RAISE object_in_use USING MESSAGE = 'another subscription writes the table'; END IF;
 		INSERT INTO pgfanout.replicated_tables VALUES (%[2]s) ON CONFLICT DO NOTHING;
 		DELETE FROM pgfanout.retained_rows WHERE (subscription_id, table_oid) = (%[2]s);

@@ -10,12 +10,6 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// AcceptTable makes the next CheckTableFiles take the present files of a table as complete.
-func (s *Store) AcceptTable(ctx context.Context, table pg.OID) error {
-	_, err := s.Conn.Exec(ctx, "SELECT pgfanout.accept_table($1::oid)", table)
-	return err
-}
-
 // MarkPartiallyPublished records that a table may have rows that the publisher lacks.
 func (s *Store) MarkPartiallyPublished(ctx context.Context, table pg.OID) error {
 	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.partially_published_tables VALUES ($1, $2::oid) ON CONFLICT DO NOTHING", s.ID, table)

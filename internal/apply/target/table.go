@@ -61,6 +61,7 @@ type Table struct {
 	root               *partition
 	keyIndex           keyIndex
 	insertedCount      atomic.Uint64
+	leafRecord         atomic.Pointer[leafRecord]
 	statementMutex     sync.Mutex
 	statements         map[shape]string
 

@@ -97,7 +97,7 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 	}
 	w.queueTruncate(truncation.Tables)
 	for _, table := range truncation.Tables {
-		w.Conn.Queue("SELECT pgfanout.accept_table($1::int8::oid)", int64(table.OID))
+		w.Conn.Queue("SELECT pgfanout.accept_files($1::int8::oid)", int64(table.OID))
 		if table.triggerKinds&Insert != 0 && table.hasBeforeRowTriggers && !table.definition.relation.IsPartitioned {
 			w.Conn.Queue("SELECT pgfanout.require_no_routed_rows($1::int8::oid)", int64(table.OID))
 		}

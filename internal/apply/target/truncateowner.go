@@ -14,7 +14,6 @@ func (w *Writer) queueTruncate(tables []*Table) {
 	executors := map[string]*executor{}
 	for _, table := range tables {
 		w.guardTruncation(table)
-		w.Changes.recordStatement(table.OID, Truncate)
 		if table.executorRole == roleOwner && table.triggerKinds&Truncate != 0 {
 			executors[table.definition.relation.AssumableOwner] = table.executor
 		}

@@ -38,10 +38,10 @@ type Writer struct {
 	// Lookups then cost a few microseconds more, and far less on hot rows (journal/decisions/hot-rows-without-pruning.md).
 	IsPruningBlocked *atomic.Bool
 	// PlanSize estimates the bytes that one backend needs for all statements of the writers that share it.
-	PlanSize    *atomic.Int64
-	LocalWrites *LocalWriteDetector
-	HotRows     *HotRowDetector
-	Changes     *ChangeTracker // may be nil
+	PlanSize      *atomic.Int64
+	LocalWrites   *LocalWriteDetector
+	HotRows       *HotRowDetector
+	WrittenLeaves *WrittenLeaves // may be nil
 
 	plannerMode plannerMode
 	values      []entry.Value
@@ -51,6 +51,7 @@ type Writer struct {
 	// The state of the current transaction.
 	maxTimeOffset       int32
 	unguardedTables     map[*Table]bool
+	leafRecords         map[*Table]string // see addLeafRecord
 	omitsGuards         bool
 	usedExecutors       []*executor // one for each owner whose code can have deferred triggers
 	hasPrivilegedEvents bool        // other code can have done so
@@ -62,6 +63,7 @@ func (w *Writer) FinishTransaction() {
 	w.fireConfinedTriggers(false) // catalog facts exclude events, unless the code has created a trigger
 	w.hasPrivilegedEvents = false
 	w.queuePartitionRecords()
+	w.queueLeafRecords()
 	w.finishGuards()
 }
 
@@ -163,7 +165,7 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	if s.kinds&Insert != 0 {
 		t.insertedCount.Add(uint64(len(operations)))
 	}
-	w.Changes.recordStatement(t.OID, s.kinds)
+	w.addLeafRecord(t, s.kinds)
 	if s.kinds != Insert {
 		s.sizeClass = t.getSizeClass()
 		s.isBackward = w.scansBackward(t, &s)

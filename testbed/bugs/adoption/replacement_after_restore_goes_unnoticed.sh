@@ -13,18 +13,18 @@ start_servers
 query_both "$schema_sql"
 query_publisher "INSERT INTO t VALUES (1), (2)" "CREATE PUBLICATION p FOR TABLE t WITH (publish_via_partition_root)"
 start_replication
-wait_until 20 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM pgfanout.table_files WHERE has_rows" 1 || fail_setup "the files are not recorded"
-kill -KILL "$APPLIER_PID"; wait "$APPLIER_PID" # like that of a running applier, the dump lacks the markers of mark_filled_leaves
+wait_until 20 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM pgfanout.leaf_files WHERE has_rows" 1 || fail_setup "the files are not recorded"
+kill -KILL "$APPLIER_PID"; wait "$APPLIER_PID"
 is_control || restore_subscriber
 query_subscriber "$replacement_sql" || fail_setup "replace the table"
 start_applier
-check_wait_fails() {
-  wait_until 10 has_state blocked || ! wait_for_subscriber 5 ||
+check_wait_result() {
+  wait_until 10 has_state blocked || ! wait_for_subscriber 5 || has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM t" "$1" ||
     record_fault "wait succeeds; rows of t: expected $1, actual $(query_subscriber "SELECT count(*) FROM t"); $(print_status)"
 }
-check_wait_fails 2
+check_wait_result 2
 query_publisher "INSERT INTO t VALUES (3)"
-check_wait_fails 3
+check_wait_result 3
 [ "$FAULT_COUNT" = 0 ] || exit_with_result
 "$PGFANOUT" resync s --table public.t && wait_for_subscriber 60 && "$PGFANOUT" verify s || record_fault "the remedy fails: $(print_status)"
 exit_with_result

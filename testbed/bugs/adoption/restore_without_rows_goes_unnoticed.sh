@@ -5,25 +5,15 @@
 #   beside a running one. VARIANT=emptied lets the stream empty the table after a clean stop and before such a dump, and must not stop.
 # Effect: the subscription is `streaming` and `wait` succeeds, although the table is empty.
 # Cause: has_rows can be outdated in a dump, so check_table_files cannot distinguish this from a table that the stream has emptied.
-#   Only an applier that exits cleanly leaves a proof (mark_filled_leaves).
 . "$(dirname "$0")/../lib.sh"
-# stop_applier_with_markers MARKER_COUNT repeats a stop whose final check has exceeded its timeout on a loaded machine.
-stop_applier_with_markers() {
-  for _ in 1 2; do
-    stop_applier
-    has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM pgfanout.unlogged_markers WHERE event LIKE 'filled %'" "$1" && return
-    start_applier; wait_for_subscriber 60 || fail_setup "restart of the applier"
-  done
-  stop_applier
-}
 start_servers
 qualifier=; ! is_control || qualifier=public.
 query_both "CREATE FUNCTION get_minimum() RETURNS int RETURN 0" \
   "CREATE FUNCTION is_valid(int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN \$1 > ${qualifier}get_minimum(); END'" "CREATE TABLE t (id int PRIMARY KEY)"
 query_publisher "INSERT INTO t VALUES (1), (2)" "CREATE PUBLICATION p FOR TABLE t"
 start_replication
-wait_until 60 has_result "$SUBSCRIBER_PORT" "SELECT has_rows FROM pgfanout.table_files" t || fail_setup "the record of the table"
-[ "${VARIANT:-}" = killed ] || stop_applier_with_markers 1
+wait_until 60 has_result "$SUBSCRIBER_PORT" "SELECT has_rows FROM pgfanout.leaf_files" t || fail_setup "the record of the table"
+[ "${VARIANT:-}" = killed ] || stop_applier
 expected_count=2
 if [ "${VARIANT:-}" = emptied ]; then
   start_applier
@@ -31,7 +21,7 @@ if [ "${VARIANT:-}" = emptied ]; then
   query_publisher "DELETE FROM t" && wait_for_subscriber 60 || fail_setup "DELETE"
 fi
 [ -z "${VARIANT:-}" ] || { kill -KILL "$APPLIER_PID"; wait "$APPLIER_PID"; }
-[ "${VARIANT:-}" != emptied ] || query_subscriber "UPDATE pgfanout.table_files SET has_rows = true" # as if the dump had directly followed the DELETE
+[ "${VARIANT:-}" != emptied ] || query_subscriber "UPDATE pgfanout.leaf_files SET has_rows = true" # as if the dump had directly followed the DELETE
 query_subscriber "ALTER TABLE t ADD CHECK (is_valid(id))" || fail_setup "the constraint"
 "$PG_BIN/pg_dump" -f subscriber.sql "$(format_dsn "$SUBSCRIBER_PORT")" || fail_setup "pg_dump"
 "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&

@@ -3,14 +3,14 @@
 # Trigger: a table is truncated between `adopt` and the first start of the applier. With VARIANT=restore that happens after a dump and restore.
 #   CONTROL=1 runs an applier once before the TRUNCATE. VARIANT=intact omits the TRUNCATE, and must not stop although the dump has an outdated has_rows.
 # Effect: the subscription is `streaming` and `wait` succeeds, although the table is empty.
-# Cause: `adopt` writes no row of pgfanout.table_files, and check_table_files discards a restored row without comparing its has_rows.
+# Cause: `adopt` writes no row of pgfanout.leaf_files, and check_table_files discards a restored row without comparing its has_rows.
 . "$(dirname "$0")/../lib.sh"
 # restore_or_adopt_subscription leaves subscription s without an applier, after an adoption or, with VARIANT=restore, after a dump and restore of the subscriber.
 restore_or_adopt_subscription() {
   if [ -n "${VARIANT:-}" ]; then
     start_replication
     stop_applier
-    query_subscriber "UPDATE pgfanout.table_files SET has_rows = true" # as if the dump had directly followed a DELETE
+    query_subscriber "UPDATE pgfanout.leaf_files SET has_rows = true" # as if the dump had directly followed a DELETE
     "$PG_BIN/pg_dump" -Fc -f subscriber.dump "$(format_dsn "$SUBSCRIBER_PORT")" || fail_setup "pg_dump"
     "$PG_BIN/psql" -Xq "$(format_dsn "$SUBSCRIBER_PORT") dbname=template1" -c "DROP DATABASE postgres (FORCE)" -c "CREATE DATABASE postgres" &&
       "$PG_BIN/pg_restore" -j 2 -d "$(format_dsn "$SUBSCRIBER_PORT")" subscriber.dump || fail_setup "restore"
@@ -37,6 +37,6 @@ if is_control; then start_applier; wait_for_subscriber 30 || fail_setup "first a
 query_subscriber "TRUNCATE t"
 start_applier
 wait_until 30 has_settled || fail_setup "neither streaming nor blocked"
-if wait_for_subscriber 2; then record_fault "wait succeeds, but the subscriber has $(query_subscriber "SELECT count(*) FROM t") of 2 rows"; fi
+if wait_for_subscriber 2 && ! has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM t" 2; then record_fault "wait succeeds, but the subscriber has $(query_subscriber "SELECT count(*) FROM t") of 2 rows"; fi
 "$PGFANOUT" resync s --table public.t && wait_for_subscriber 60 && "$PGFANOUT" verify s || record_fault "the remedy fails: $(print_status)"
 exit_with_result

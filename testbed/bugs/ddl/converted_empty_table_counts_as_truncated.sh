@@ -28,7 +28,7 @@ wait_until 40 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM item" 300000 |
 wait_for_subscriber 20 || { record_fault "the subscription is not current: $(print_status)"; exit_with_result; }
 
 query_publisher "INSERT INTO refund VALUES (2)" && wait_for_subscriber 20 || fail_setup row
-wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT bool_or(has_rows) FROM pgfanout.table_files WHERE table_name = 'refund'" t || fail_setup "no check has read the table"
+wait_until 30 has_result "$SUBSCRIBER_PORT" "SELECT bool_or(has_rows) FROM pgfanout.leaf_files WHERE table_name = 'refund'" t || fail_setup "no check has read the table"
 stop_applier
 query_subscriber "TRUNCATE refund" && query_publisher "ALTER TABLE refund ADD tax amount" || fail_setup TRUNCATE
 start_applier

@@ -5,7 +5,7 @@
 #   A check of the applier can fall between the two commits, so there are up to three attempts.
 # Expected: the subscription is blocked.
 # Actual: the table is empty, the subscription is streaming, and wait exits with 0. verify finds the missing rows.
-# Cause: a row of pgfanout.accepted_tables does not name the accepted files, so check_table_files (internal/apply/store/functions/table_files.sql)
+# Cause: a row of pgfanout.file_changes does not name the accepted files, so check_table_files (internal/apply/store/functions/table_files.sql)
 #   accepts those that the table has at the next check.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -25,14 +25,14 @@ BEGIN
 END $$;
 
 -- Deletes the records of dropped objects. A dump has their OIDs as numbers, which identify other objects after a restore.
--- Those of a table stay until check_table_files has forgotten it.
+-- Those of a table stay until check_leaf_files has forgotten it.
 CREATE OR REPLACE FUNCTION pgfanout.delete_dangling_records(own_id bigint) RETURNS void LANGUAGE sql
 SET search_path = pg_catalog, pg_temp SET enable_seqscan = on SET jit = off AS $$
     WITH dangling AS MATERIALIZED (SELECT table_oid FROM (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = own_id
                 UNION SELECT table_oid FROM pgfanout.owned_objects WHERE subscription_id = own_id AND table_oid IS NOT NULL
                 UNION TABLE pgfanout.accepted_partitions UNION TABLE pgfanout.shared_partitions UNION TABLE pgfanout.unrecorded_partitions UNION TABLE pgfanout.followed_children) r
             WHERE CASE WHEN (SELECT true FROM pg_class WHERE oid = r.table_oid) THEN false
-                ELSE NOT EXISTS (SELECT FROM pgfanout.table_files WHERE subscription_id = own_id AND recorded_oid = r.table_oid) END),
+                ELSE NOT EXISTS (SELECT FROM pgfanout.leaf_files WHERE subscription_id = own_id AND recorded_oid = r.table_oid) END),
         tables AS (DELETE FROM pgfanout.replicated_tables WHERE subscription_id = own_id AND table_oid = ANY (ARRAY(TABLE dangling))),
         children AS (DELETE FROM pgfanout.followed_children WHERE table_oid = ANY (ARRAY(TABLE dangling))),
         detached AS (DELETE FROM pgfanout.detached_partitions
@@ -82,7 +82,6 @@ BEGIN
     FOR occupant IN SELECT table_oid, name::regclass AS successor FROM unnest(moved_tables, moved_names) moved (table_oid, name) LOOP
         columns := (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = occupant.table_oid AND attnum > 0 AND NOT attisdropped);
         EXECUTE format('DELETE FROM %s; INSERT INTO %1$s (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %s', occupant.successor, columns, occupant.table_oid);
-        PERFORM pgfanout.accept_table(occupant.table_oid);
         DELETE FROM pgfanout.replicated_columns WHERE table_oid = occupant.table_oid;
         FOREACH records IN ARRAY '{pgfanout.replicated_tables, pgfanout.partially_published_tables, pgfanout.owned_objects}'::regclass[] LOOP
             EXECUTE format('UPDATE %s SET table_oid = $1 WHERE table_oid = $2', records) USING occupant.successor, occupant.table_oid;

@@ -1,0 +1,46 @@
+# Prove a changed file harmless, or copy
+
+**Problem.** `TRUNCATE`, `VACUUM FULL` and a rewrite all give a table a new file, and only the first loses rows. Release 0.4.0 told them apart by `reltuples`, the distance between file numbers, the counts of
+`VACUUM` runs, the applier's recent statements and markers of a clean stop. Five scripts still lost rows silently, and one stopped falsely. Two of them left identical states, so no better guess existed.
+`accept_table` also accepted whatever files a table had at the next check, so any replicated DDL or `repair` hid a `TRUNCATE` before or after it.
+
+## Decision
+
+A leaf with a new or missing file is intact only on one of three proofs. Otherwise its table is copied, which is safe now that a copy saves the rows that it deletes.
+
+| Proof | Why it holds | Cost |
+|---|---|---|
+| A row precedes the `xmin` of a snapshot that had the former file. | The writer of a row after a `TRUNCATE` had not ended at that snapshot. `VACUUM FULL`, `CLUSTER` and freezing keep each row's `xmin`. | At most 10,000 rows and 32 blocks, once for each new file |
+| The leaf has never had a replicated row. | A transaction records its first insert into such a leaf before it ends. | One statement in each batch that writes a table with an unwritten leaf |
+| The subscription has replaced the file itself. | The transaction records the former and the new file. A former file other than the recorded one is still examined. | Two queries for each DDL statement, as before |
+
+A copy, a `repair`, a replicated `TRUNCATE` and `accept_table` record the files that they leave. Replicated DDL no longer accepts anything but its own change.
+After a restore, which changes all OIDs and XIDs, a table needs as many leaves with restored rows as it had written ones.
+
+A table that had rows, and whose `reltuples` is -1 under an unchanged layout, still awaits an operator, who may have intended the `TRUNCATE`. That sign and the sampled `has_rows` are no proofs.
+They only choose between two safe outcomes.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A `TRUNCATE` trigger | Exact in an earlier prototype. It needs ownership, cannot be created beside a prepared transaction, and does not see a failed restore. Not repeated. |
+| A comparison with the publisher, or counts of rows | [Built and undone](../bugs/refilled-table-unnoticed.md) earlier. |
+| Only the proof by an old row | No empty leaf has one, so `VACUUM FULL` or a restore of a table with a partition for next month would copy the whole table. Hence the second proof. |
+| The applier's memory of its inserts as the second proof | It knows the root and not the leaf, and a dump lacks it. |
+| Clearing "written" whenever a leaf is empty | That needs either a statement in every batch of every table, or a handshake with the running batches. It is cleared only under the fence at a session's start, for a file without blocks. |
+| Storing the horizon at every check | Two subscriptions on one idle server would each answer the other's XID with a write, without end. It stays in memory, and is stored with any other write, every 1,000 XIDs, and at the start and the exit. |
+| The whole snapshot instead of its `xmin` | It would prove more beside an old prepared transaction, but `pg_current_snapshot` lacks subtransactions, so one that truncates and refills would count as earlier. |
+| A deferred trigger that records the files at the end of an accepting transaction | `SET CONSTRAINTS` fires it early, and under an owner's role. The applier records after each step instead. |
+| New columns in `table_files` | A prepared transaction of release 0.4.0 can lock that table, so `leaf_files` replaces it. |
+
+## Limits
+
+- A leaf that the stream has emptied, or whose every row it has replaced since the horizon, has no proof. Its rewrite causes a copy of its table. A transaction in doubt holds the horizon back.
+- `pg_repack` and a rewriting `ALTER TABLE` leave the same rows as a `TRUNCATE` and reload, so each causes a copy unless its transaction calls `accept_table`.
+- If the copy is refused or fails, as beside unverified rows from `adopt`, it is canceled so that the stream continues, and the table awaits `accept_table`. A first version predicted the refusals instead, and missed several.
+- No such copy starts while the subscription is stopped at an entry. Otherwise the documented remedy for a conversion, the same `ALTER TABLE` on the subscriber, put the key's change into a copy, which could not pair the rows.
+- A parallel restore loads a table by `TRUNCATE` and `COPY`. For a table without an index, a later `TRUNCATE` and reload before the first applier is therefore invisible, like any local `DELETE`.
+- While a new file is locked exclusively, the check waits for the next turn, and `wait` can succeed. No reader can see the table meanwhile.
+
+**Tests.** `testbed/compat/testdata/changed_files.txt`, `lost_rows.txt` and `refilled_tables.txt`, and the scripts that the bug reports name.
