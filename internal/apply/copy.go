@@ -276,7 +276,9 @@ func (w *copyWriter) installTables(isDeferred func(int) bool) error {
 			w.writer.Conn.Queue(sql)
 			canRetrySwap = false // each attempt would read the table from the publisher again
 		}
-		w.writer.Conn.Queue("COMMIT AND CHAIN")
+		for _, sql := range staged.ListBarrierStatements() {
+			w.writer.Conn.Queue(sql)
+		}
 	}
 	if len(w.installedTables) == 0 {
 		if err := w.entry.bindTables(); err != nil {

@@ -4,7 +4,7 @@
 CREATE OR REPLACE FUNCTION pgfanout.is_swappable(table_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT t.relkind = 'r' AND pg_has_role(t.relowner, 'USAGE') AND has_schema_privilege(t.relowner, t.relnamespace, 'CREATE')
         AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('R', 'A'))
-        -- The snapshots of a standby cannot be awaited, and a publication would not send the staged rows.
+        -- The barrier of a swap would cancel the queries of a standby, and a publication would not send the staged rows.
         AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid IN (SELECT pid FROM pg_stat_replication) AND datid IS NULL)
         AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical') AND current_setting('archive_mode') = 'off'
         AND current_setting('wal_keep_size') = '0'
@@ -141,33 +141,19 @@ BEGIN
     END LOOP;
 END $$;
 
--- Waits until the transactions that have a snapshot at the call have ended, or until the deadline.
-CREATE OR REPLACE FUNCTION pgfanout.await_snapshots(deadline timestamptz) RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE
-    reader_pids integer[];
-    readers text[];
-BEGIN
-    PERFORM pg_stat_clear_snapshot();
-    -- Autovacuum has no user.
-    reader_pids := ARRAY(SELECT pid FROM pg_stat_activity
-        WHERE backend_xmin IS NOT NULL AND datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid());
-    readers := ARRAY(SELECT virtualxid FROM pg_locks WHERE pid = ANY (reader_pids) AND virtualxid = virtualtransaction);
-    WHILE EXISTS (SELECT FROM pg_locks WHERE virtualxid = ANY (readers) AND virtualxid = virtualtransaction) LOOP
-        IF clock_timestamp() >= deadline THEN RETURN false; END IF;
-        PERFORM pg_sleep(0.005);
-    END LOOP;
-    RETURN true;
-END $$;
-
--- Swaps all tables or none, and returns which. The staged rows must be final and committed: a snapshot
+-- Swaps all tables or none, and returns which. A barrier must follow the last change of the staged rows: a snapshot
 -- that precedes this transaction finds the new tables by their names, and must see every row of all of them.
--- With can_retry, a timeout is an error.
+-- With can_retry, a timeout is an error, and so is a barrier that a later attempt may pass.
 CREATE OR REPLACE FUNCTION pgfanout.swap_tables(old_tables regclass[], staging_tables regclass[], timeout interval, can_retry boolean) RETURNS boolean
 LANGUAGE plpgsql SET lock_timeout = '100ms' SET enable_seqscan = on AS $$
 DECLARE
     deadline constant timestamptz := clock_timestamp() + timeout;
-    has_no_reader constant boolean := pgfanout.await_snapshots(deadline);
+    has_no_reader constant boolean := pgfanout.is_barrier_passed();
 BEGIN
+    IF NOT has_no_reader AND EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database()) THEN
+        RAISE LOG 'pgfanout inserts the copied rows instead of swapping tables: a prepared transaction precedes them';
+        RETURN false;
+    END IF;
     WHILE has_no_reader LOOP
         BEGIN
             EXECUTE format('LOCK TABLE %s IN ACCESS EXCLUSIVE MODE', array_to_string(old_tables, ', '));
