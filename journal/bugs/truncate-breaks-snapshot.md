@@ -1,4 +1,4 @@
-# An older snapshot sees a truncated table empty (open)
+# An older snapshot sees a truncated table empty (a limit of PostgreSQL)
 
 **Found by** an independent test of known limits, by a model (`known/truncate_breaks_snapshot`).
 
@@ -24,4 +24,4 @@ A fix must therefore keep those versions, or exclude every older snapshot.
 
 **Avoidance.** A reader that runs `LOCK TABLE ... IN ACCESS SHARE MODE` before its first query is not affected.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script holds such a snapshot on both servers, and requires the subscriber's to show what the publisher's does.
