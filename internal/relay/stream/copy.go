@@ -109,11 +109,8 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 	if !w.IsTwoPhase {
 		prepares = nil
 	}
-	// If the copy failed, a stream with earlier targets would adopt a transaction that has the later ones' rows.
-	if !slices.ContainsFunc(w.PendingCopies, func(pending entry.PendingCopy) bool { return pending.Mode == entry.CopyModeWiden && pending.LSN != 0 }) {
-		if err = w.attachEarlyPrepares(ctx, selected, prepares, end.LSN); err != nil {
-			return err
-		}
+	if err = w.attachEarlyPrepares(ctx, selected, prepares, end.LSN); err != nil {
+		return err
 	}
 	start := entry.CopyStart{Prepares: prepares, AlteredTables: selected.altered.listNames(), IntersectedTables: selected.intersectedTables}
 	for oid, departure := range selected.departures {
