@@ -6,7 +6,7 @@
 
 **Cause.** Two causes give this symptom. The record of that run cannot distinguish them.
 
-- The applier was killed or paused from outside. `status` showed "the applier is connecting" for a last report of any age, so SIGKILL before the first stream gives exactly this status and log. Nothing shows that this happened, but it was possible: until 550c40f3, two hours later, the bug scripts on that machine signaled PIDs of exited processes outside a PID namespace, with `pid_max` at 32768.
+- The applier was killed or paused from outside. `status` showed "the applier is connecting" for a last report of any age, so SIGKILL before the first stream gives exactly this status and log. Nothing shows that this happened, but it was possible: until 550c40f3, two hours later, the bug scripts on that machine signaled PIDs of exited processes outside a PID namespace, and [killed other processes](script-signals-reused-pid.md).
 - An fsync of the relay stalled. It saves its copy of the slots before it admits a new stream, and sends keepalives meanwhile, so the applier waits without a timeout. `fsfreeze` on the relay's volume before the applier's start reproduces the status and the log exactly.
 
 **Changes.** `status` reports "the applier last reported ... ago" once that report is older than 2 s. A session that has had no stream for 7 s reports and logs its current step (`startupWatcher`): the connection, the recovery on the subscriber, or the admission by a named relay. The delay counts from the session's start, so several slow steps are reported too, and the same holds for the admission by the next relay. A more specific cause, such as a lock wait, takes precedence. Every failed test prints each daemon's process state, log and goroutines.
