@@ -50,7 +50,7 @@ type TargetsRequest struct {
 	ColumnNames [][]byte `json:"column_names,omitzero"`
 	// SelectsColumns makes PathBaseline describe only columns, for all tables in which the relay knows of no later rename.
 	SelectsColumns bool `json:"selects_columns,omitzero"`
-	// SelectsLinks makes PathBaseline describe only inheritance, for all tables; see publication.Table.DescribeLinks.
+	// SelectsLinks makes PathBaseline describe only inheritance, for all tables; see publication.DescribeLinks.
 	SelectsLinks bool `json:"selects_links,omitzero"`
 	// Offset is the number of tables in the earlier responses of PathBaseline. The last response has none.
 	Offset int `json:"offset,omitzero"`

@@ -1,12 +1,32 @@
 package publication
 
-import "pgfanout/internal/format/schema"
+import (
+	"slices"
 
-// DescribeLinks returns the name and the inheritance of a target. Its Definition is empty, or nil if the change log lacks its links.
-func (t *Table) DescribeLinks() schema.TableChange {
-	after := &schema.SliceTable{Table: (&schema.Table{OID: t.Table.OID, Name: t.Table.Name, Identity: schema.IdentityNone}).Seal()}
-	if definition := t.members[t.Table.OID].Definition; definition != nil && !definition.IsVersion2 {
-		after.Definition = &schema.Definition{}
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// DescribeLinks returns the name and the inheritance of each result of ResolveSlice. A Definition is empty, or nil if the change
+// log lacks the table's links. A link is LinkAdded if the child publishes all published columns of the parent, and otherwise LinkKept.
+func DescribeLinks(targets []Table) []schema.TableChange {
+	tables := map[pg.OID]*schema.Table{}
+	for _, target := range targets {
+		tables[target.Table.OID] = target.Table
 	}
-	return schema.TableChange{After: after, IsFullyPublished: t.IsFullyPublished, Inheritance: t.inheritance}
+	changes := make([]schema.TableChange, len(targets))
+	for index, target := range targets {
+		after := &schema.SliceTable{Table: (&schema.Table{OID: target.Table.OID, Name: target.Table.Name, Identity: schema.IdentityNone}).Seal()}
+		if definition := target.members[target.Table.OID].Definition; definition != nil && !definition.IsVersion2 {
+			after.Definition = &schema.Definition{}
+		}
+		changes[index] = schema.TableChange{After: after, IsFullyPublished: target.IsFullyPublished}
+		for _, link := range target.inheritance {
+			if slices.ContainsFunc(tables[link.ParentOID].Columns, func(column schema.Column) bool { return target.Table.FindColumn(column.Name) < 0 }) {
+				link.State = schema.LinkKept
+			}
+			changes[index].Inheritance = append(changes[index].Inheritance, link)
+		}
+	}
+	return changes
 }

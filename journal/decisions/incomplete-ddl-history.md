@@ -24,7 +24,8 @@ Both catalogs equal one that an operator can have arranged, so no rule can repai
 | **Compare once, at the applier's position, and stop** | Chosen. A migration marks every subscription that has a position. |
 
 A difference counts only if the applier would have followed that DDL. That excludes kept partitions, partially published tables, flat tables that the operator has provided, and a child that was linked
-and then separated. The remaining gap is an `INHERIT` under 0.2.0 of a provided child whose parent has no other child on the subscriber. It equals flat tables, which are ordinary; `verify --schema` reports it.
+and then separated. My first version also stopped at a child whose column list omits a column of its parent. `--create-tables` does not link that child, so the stop was false, and its SQL could not succeed.
+The remaining gap is an `INHERIT` under 0.2.0 of a provided child whose parent has no other child on the subscriber. It equals flat tables, which are ordinary; `verify --schema` reports it.
 
 The position can precede the entry that announces the definitions, or await a copy. The applier then streams, and restarts its session when it can compare. No `wait` succeeds meanwhile.
 

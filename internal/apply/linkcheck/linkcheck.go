@@ -43,7 +43,7 @@ func (d Difference) FormatSQL() string {
 }
 
 // ListDifferences returns the differences that the applier would have removed if it had seen them arise.
-// targets are results of publication.Table.DescribeLinks.
+// targets are results of publication.DescribeLinks.
 func ListDifferences(ctx context.Context, subscriberStore *store.Store, subscription *config.Subscription, targets []schema.TableChange) ([]Difference, error) {
 	names := make([]schema.TableName, len(targets))
 	for index, target := range targets {
@@ -72,8 +72,10 @@ func compareLinks(targets []schema.TableChange, tables []store.InheritingTable, 
 			}
 		}
 		// Provided tables without any link are independent ones, and only an operator separates a child that was followed.
+		// --create-tables does not link a child that lacks a column of its parent.
 		for _, link := range target.Inheritance {
-			if parent := byName[link.Parent]; parent != nil && (child.IsCreated || parent.HasChildren) && !child.WasFollowed && !slices.Contains(child.ParentOIDs, parent.OID) {
+			if parent := byName[link.Parent]; parent != nil && link.State == schema.LinkAdded &&
+				(child.IsCreated || parent.HasChildren) && !child.WasFollowed && !slices.Contains(child.ParentOIDs, parent.OID) {
 				missing = append(missing, Difference{Child: child.TableName, Parent: parent.TableName, IsMissing: true})
 			}
 		}

@@ -30,7 +30,7 @@ func TestOnlyLinksThatTheApplierWouldFollowDiffer(t *testing.T) {
 	} {
 		target := schema.TableChange{After: &schema.SliceTable{Table: &schema.Table{Name: childName}}, IsFullyPublished: !test.isPartiallyPublished}
 		if test.isPublisherLinked {
-			target.Inheritance = []schema.Inheritance{{Parent: parentName}}
+			target.Inheritance = []schema.Inheritance{{Parent: parentName, State: schema.LinkAdded}}
 		}
 		test.child.OID, test.child.TableName = 2, childName
 		var statements []string

@@ -8,7 +8,7 @@ import (
 
 	"pgfanout/internal/apply/linkcheck"
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/format/schema"
+	"pgfanout/internal/publication"
 )
 
 // checkInheritance reports the links at which the first applier after an upgrade stops. A backlog can explain a
@@ -21,11 +21,7 @@ func (c *checker) checkInheritance(ctx context.Context, conn *pgx.Conn, s *subsc
 	if isUnchecked, err := subscriberStore.IsInheritanceUnchecked(ctx); !isUnchecked {
 		return err
 	}
-	targets := make([]schema.TableChange, len(s.targets))
-	for index := range s.targets {
-		targets[index] = s.targets[index].DescribeLinks()
-	}
-	differences, err := linkcheck.ListDifferences(ctx, subscriberStore, s.Subscription, targets)
+	differences, err := linkcheck.ListDifferences(ctx, subscriberStore, s.Subscription, publication.DescribeLinks(s.targets))
 	for _, difference := range differences {
 		c.addEncodedFinding(SeverityWarning, fmt.Sprintf("%s, so the upgraded applier stops until you decide which hierarchy is correct", difference),
 			fmt.Sprintf("on the subscriber: %s; or, to keep its hierarchy, once the upgraded applier has started: %s;", difference.FormatSQL(), linkcheck.FormatKeepSQL(s.Name)))

@@ -72,11 +72,7 @@ func DescribeColumns(ctx context.Context, log *changelog.Log, publications []str
 // DescribeLinks is DescribeBaseline for protocol.TargetsRequest.SelectsLinks.
 func DescribeLinks(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN, offset int) (entry.Message, error) {
 	_, targets, err := resolveSliceAt(ctx, log, publications, keepsPartitions, lsn)
-	changes := make([]schema.TableChange, len(targets))
-	for index := range targets {
-		changes[index] = targets[index].DescribeLinks()
-	}
-	return encodePage(changes, offset), err
+	return encodePage(publication.DescribeLinks(targets), offset), err
 }
 
 // maxPageSize leaves room in protocol.MaxBodySize for the last change and for base64.

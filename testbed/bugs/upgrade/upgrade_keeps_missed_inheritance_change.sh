@@ -2,13 +2,13 @@
 # Promise: U1 (data of 0.4.0 continues), D7 (inheritance follows), I1.
 # Trigger: release 0.2.0 misses a NO INHERIT, and 0.4.0 keeps the extra link. With VARIANT=prepared a row of that child is in
 #   doubt at the last upgrade, and with VARIANT=resync a copy is outstanding. With VARIANT=deliberate the operator keeps the link.
-#   VARIANT=ordinary and CONTROL=1 run 0.4.0 from the start, which follows that DDL.
+#   VARIANT=ordinary and CONTROL=1 run 0.4.0 from the start, which follows that DDL. VARIANT=column_list adds an unlinked child that does not publish a column of its parent.
 # Expected: `check` names the link beforehand. The applier stops once, and continues after either answer. An undamaged subscriber neither warns nor stops.
 # Actual: a query of the parent keeps the rows of its former child, and `wait` succeeds.
 # Cause: no release compared the hierarchies.
 . "$(dirname "$0")/../lib.sh"
 current_binary=$PGFANOUT
-is_damaged() { ! is_control && [ "${VARIANT:-}" != ordinary ]; }
+is_damaged() { ! is_control && [ "${VARIANT:-}" != ordinary ] && [ "${VARIANT:-}" != column_list ]; }
 stop_daemons() { stop_applier; kill "$RELAY_PID"; wait "$RELAY_PID"; }
 start_release() { PGFANOUT=$1; "$PGFANOUT" relay relay1 >>relay.log 2>&1 & RELAY_PID=$!; }
 has_settled() { wait_for_subscriber 1 || has_state blocked; }
@@ -17,9 +17,15 @@ query_both "CREATE TABLE parent (id int PRIMARY KEY)" "CREATE TABLE child (PRIMA
 query_subscriber "CREATE TABLE audit (id int PRIMARY KEY)" "CREATE TABLE audit_1 (id int PRIMARY KEY)" "CREATE TABLE own_child () INHERITS (parent)"
 query_publisher "CREATE TABLE audit (id int PRIMARY KEY)" "CREATE TABLE audit_1 (PRIMARY KEY (id)) INHERITS (audit)" \
   "INSERT INTO child VALUES (1)" "CREATE PUBLICATION p FOR TABLES IN SCHEMA public"
+if [ "${VARIANT:-}" = column_list ]; then
+  query_publisher "CREATE SCHEMA other; CREATE TABLE other.wide (id int, note text); CREATE TABLE other.narrow () INHERITS (other.wide); CREATE TABLE other.equal () INHERITS (other.wide)" \
+    "DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE parent, ONLY other.wide, other.narrow (id), other.equal"
+  query_subscriber "CREATE SCHEMA other; CREATE TABLE other.wide (id int, note text); CREATE TABLE other.narrow (id int); CREATE TABLE other.equal () INHERITS (other.wide)"
+fi
 if is_damaged; then PGFANOUT=${PGFANOUT_0_2_0:?}; else PGFANOUT=${PGFANOUT_0_4_0:?}; fi
 start_replication
 query_publisher "ALTER TABLE child NO INHERIT parent" "CREATE TABLE sibling (PRIMARY KEY (id)) INHERITS (parent)" "INSERT INTO sibling VALUES (2)"
+[ "${VARIANT:-}" != column_list ] || query_publisher "ALTER PUBLICATION p ADD TABLE sibling"
 wait_for_subscriber 30 || fail_setup "DDL"
 stop_daemons; start_release "$PGFANOUT_0_4_0"; start_applier
 [ "${VARIANT:-}" != prepared ] || { wait_until 30 has_result "$SUBSCRIBER_PORT" "TABLE parent ORDER BY id DESC LIMIT 1" 2; query_publisher "BEGIN; INSERT INTO child VALUES (3); PREPARE TRANSACTION 'third'"; }
