@@ -50,7 +50,9 @@ case ${VARIANT:-} in
   *) query_publisher "DROP TABLE staged" ;;
 esac || fail_setup "later DDL"
 run_adopt() { "$PGFANOUT" adopt s --from-subscription builtin "$@" 2>adopt.log; }
-if ! run_adopt "${adopt_flags[@]}" && ! { grep -q "run this command with the operator's credential" adopt.log && ! is_control && run_adopt; }; then
+# A keepalive can advance the built-in slot after its last transaction, and only the operator can examine that range.
+needs_operator() { grep -q "beyond the last transaction" adopt.log || { ! is_control && grep -q "run this command with the operator's credential" adopt.log; }; }
+if ! run_adopt "${adopt_flags[@]}" && ! { $lacks_operator && needs_operator && run_adopt; }; then
   cat adopt.log
   ! is_control || record_fault "adopt refuses a subscriber that lacks the DDL"
   grep -q "drop the built-in subscription and run .pgfanout resync s" adopt.log && query_subscriber "DROP SUBSCRIPTION builtin" && "$PGFANOUT" resync s ||
