@@ -23,6 +23,7 @@ Without proof, the applier saves the row in `pgfanout.saved_rows`, or stops.
 |---|---|
 | A merge deletes a row | Saved, unless the change log shows its deletion during the pause, or a retired table has a copy |
 | A merge overwrites a column that has no record for that column of the publisher, or a retired attribute | The differing rows are saved |
+| An automatic copy overwrites a value while the stream keeps the table current | Saved, because the value cannot be outdated |
 | The keys' history is unknown, and the value is retired or unlisted | Saved, and reset to the default |
 | The keys' history is unknown, and the value is the subscriber's own | Stop; `resync --pair-by-key`, `resync --table` or the repair SQL consents |
 | A `resync` would delete a row under `"keep"` or without published deletes | Stop; `--remove-kept-rows` consents, and the row is saved |
@@ -72,7 +73,8 @@ I measured none of these.
 ## Not covered
 
 The stream's own `TRUNCATE`, rewrites and removed partitions still delete a row that the subscriber has inserted into a replicated table or partition. Those statements replace all rows on the publisher too, and saving
-would copy the whole table each time. A copy also resets a local edit of a published column without saving it.
+would copy the whole table each time. A requested or paused copy also overwrites a local edit of a published column, or a local row whose key enters the slice, without saving it.
+To tell those from outdated rows, the relay would have to report every key that is updated during the pause, and a busy table exceeds the applier's 1 MiB of keys within seconds.
 
 ## Mistakes
 

@@ -232,7 +232,7 @@ func (r *Result) listMergeStatements(table *stagedTable, destination *target.Tab
 	statements = slices.DeleteFunc(append(statements, r.getKeptRowCheckSQL(table, generator, rows), pairingCheck), func(sql string) bool { return sql == "" })
 	return append(statements, generator.ListMergeStatements(rows, target.MergeOptions{
 		Definition: parseDefinition(table.plan), IsForced: r.policy.IsRequested(table.source.Name), Saver: r.getSaver(table),
-		ForeignColumns: table.foreignColumns, Released: table.releasedKeys, IsPairingUnproven: !isPairingProven,
+		ForeignColumns: r.listSavedColumns(table), Released: table.releasedKeys, IsPairingUnproven: !isPairingProven,
 	})...)
 }
 

@@ -28,6 +28,18 @@ func (r *Result) FindForeignColumns(ctx context.Context, committed *store.Store,
 	return nil
 }
 
+// listSavedColumns returns target.MergeOptions.ForeignColumns. It follows GetClaimSQL. The stream keeps a table current
+// during an automatic copy that does not pause it, so that any differing value is then the subscriber's own.
+func (r *Result) listSavedColumns(table *stagedTable) (indexes []int) {
+	if r.policy.IsInitial || r.tracksKeys || table.history.IsRetired || r.policy.IsRequested(table.source.Name) {
+		return table.foreignColumns
+	}
+	for index := range table.source.Columns {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
 // getSaver follows GetClaimSQL. The rows of a retired table whose name another table has taken need no saving if a new table has a copy
 // of them, or if the subscription drops such tables. The guard of the retirement has then found no later row.
 func (r *Result) getSaver(table *stagedTable) target.Saver {
