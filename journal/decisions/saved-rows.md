@@ -4,7 +4,7 @@
 
 Seven scripts of `testbed/bugs` showed that a copy, a rewrite or a `TRUNCATE` silently destroyed data that only the subscriber had, or gave it to another row.
 Three more cases had no script: an automatic copy deleted a locally inserted row, it erased a retired attribute, and a `TRUNCATE` after a restore emptied a loaded partition.
-I saw nine of the scripts' runs change from failure to success; an earlier prototype had reproduced all of them at 10f5c061.
+An earlier prototype had reproduced all of them at 10f5c061. With the guards below disabled in two batches, 14 of the new scenarios and 14 runs of the scripts failed.
 
 The cause was the same everywhere: the code guessed. Equal published values counted as proof that two rows are one. A table that had kept its OID counted as proof that the
 publisher was not restored. Recorded partition bounds stood in for the rows that a merge would delete. Each better guess had caused a new false stop.
