@@ -61,6 +61,18 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 	} else if owner != nil {
 		return execute(owner.ConfineStatement(statement.SQL, false))
 	}
+	if statement.NewTypes != nil && statement.ScannedTable == 0 { // the owner of an enum can give its name to a domain
+		owner, err := e.loadOwnerForDDL(statement.AlteredTable)
+		if err != nil {
+			return nil, err
+		}
+		if owner.AssumeCode(); owner.IsConfined() {
+			ignoredErr, err = execute(owner.ConfineStatement(statement.SQL, false), sqlconn.CodeInsufficientPrivilege)
+			if err != nil || !sqlconn.HasErrorCode(ignoredErr, sqlconn.CodeInsufficientPrivilege) {
+				return ignoredErr, err
+			}
+		}
+	}
 	if statement.ScannedTable == 0 && statement.AddsCode {
 		return execute("SELECT pgfanout.execute_with_user_search_path(" + pg.QuoteLiteral(statement.SQL) + ", false)")
 	}

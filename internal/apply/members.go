@@ -270,7 +270,7 @@ func (a *memberAttacher) runAttach(statements []string) (isAttached bool, err er
 			if owned == nil {
 				return false, err
 			}
-			statements = append(statements, store.GetExecutionWithIdentitySQL(a.parent.OID, owned.ConfineTransfer(a.partition.Name,
+			statements = append(statements, store.GetExecutionWithIdentitySQL(a.parent.OID, owned.ConfineTransfer(defaultSQL, a.partition.Name,
 				fmt.Sprintf("WITH moved AS (DELETE FROM %s WHERE %s RETURNING *) ", defaultSQL, a.partition.Bound.FormatCondition(""))+
 					getTransferSQL(a.parent, &ddl.Table{Name: a.partition.Name, Columns: a.parent.Columns}, "moved"))))
 		}

@@ -268,7 +268,7 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 	}
 	err = e.runRequired(func(g *ddl.Generator) {
 		g.Statements = []ddl.Statement{{
-			SQL: creation + " WITH NO DATA; " + owned.ConfineTransfer(name, "INSERT INTO "+name.Quote()+" TABLE "+table.GetSQLName()) + protection +
+			SQL: creation + " WITH NO DATA; " + owned.ConfineTransfer(table.Name.Quote(), name, "INSERT INTO "+name.Quote()+" TABLE "+table.GetSQLName()) + protection +
 				"; SELECT pgfanout.revoke_grants(" + pg.QuoteLiteral(name.Quote()) + ")",
 			ScriptSQL: creation + protection + "; DELETE FROM " + table.GetSQLName(),
 		}}

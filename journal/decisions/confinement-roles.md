@@ -9,6 +9,8 @@ pgfanout searched the catalog for the owner's functions, and ran the statement i
 |---|---|---|
 | Adds a domain constraint or a cast | Neither waits for a lock that a write holds | `new_domain_constraint_runs_as_applier_without_executor`, and the same with the manual's minimal role and no row security |
 | Commits an index while a query waits for the table | The planner reads the catalog after the lock | `new_index_runs_owner_function` on the publisher; a first copy of the minimal role on the subscriber |
+| Locks an index, and commits a statistics object while the planner waits for that lock | See [The direct path](#the-direct-path) | `new_statistics_run_as_applier_in_direct_write` |
+| Commits a domain constraint while `ADD COLUMN` waits | The search preceded the lock | A new scenario |
 | Gives an enum's name to a domain | The statement around the executor, and those of a staging table, named the enum | Two new tests |
 | Commits a `TRUNCATE` trigger while the `TRUNCATE` waits | The guard of a partitioned table preceded its lock, and a transaction with DDL has no guard | Two new scenarios |
 | Has a domain with a function inside a key's composite type | `verify` sent a literal, whose input function runs when the query is parsed | A new scenario |
@@ -21,6 +23,9 @@ Seven scenarios of `confinement_roles.txt` failed with the earlier code. Those f
 or is refused. `target/executorrole.go` has the whole decision. The executor is the owner's if the owner can write the table, and otherwise that of a confinement role.
 The search remains only to choose: a known function needs its owner's privileges, so it runs as the owner or stops the subscription, as before.
 The partition locks before each guard, and the exemptions for `jsonpath` values and rows over 128 MiB, are gone. Those values reach the executor through a cursor.
+
+A table that the subscription does not write, such as one whose foreign key a `TRUNCATE` checks, can lack an executor. It is read through a view and a `SECURITY DEFINER` function,
+which a subtransaction creates and rolls back. DDL needs the table's owner, and so has no confinement role: there a less privileged role's domain counts as a function.
 
 **Publisher and `verify`.** A query that cannot be confined is refused, with SQL that creates `pgfanout_confined`.
 
@@ -36,6 +41,23 @@ The partition locks before each guard, and the exemptions for `jsonpath` values 
 
 A staging table has no executor. Its statements cast to `anyenum`, which leaves a value as it is, and declare their parameters by OID.
 
+## The direct path
+
+The stream wrote a table without expressions, partitions or user-defined types outside its executor, with a [guard](outdated-models.md) inside the statement. The first version
+of this work kept that, and an earlier prototype extended it to enums and built-in expressions, which removed an ordinary owner's loss of 17% (30% with 1% two-phase) on freight. **Both are unsafe.**
+The guard runs when the statement is analyzed, and the planner reads the statistics objects later, and evaluates their constant parts. `CREATE STATISTICS` takes `SHARE UPDATE EXCLUSIVE`, which
+no write excludes. A loop that created and dropped such an object for 40 s did not win that race. An owner who also holds `ALTER INDEX ... SET TABLESPACE` makes the planner wait in between, and won at the first attempt.
+
+Every statement of a confined table now uses the executor. These alternatives were judged by reading, and not built:
+
+| Idea | Why it fails, or what it needs |
+|---|---|
+| The guard also locks the indexes | It only shortens the interval, and a custom plan is made without a new analysis |
+| Direct `INSERT` or `COPY`, which read no statistics | The first phase of `CREATE INDEX CONCURRENTLY` commits an index under the same weak lock, before it waits for writers. Opening a table's indexes evaluates the constant parts of one that is not ready |
+| Hold `SHARE UPDATE EXCLUSIVE` | It is sound, but conflicts with itself, and so with parallel workers, prepared transactions and `VACUUM` |
+| An event trigger that strengthens the lock of such DDL | It needs a superuser, and does not know the table before `CREATE INDEX CONCURRENTLY` commits |
+| A cheaper executor | This is the sound way to regain the speed: binary parameters through a cursor or a function for each statement, and one call for several statements |
+
 ## Probes
 
 `ASSERT current_user = 'app'` fails the applier's transaction, which then succeeds with a new model, so the test passes. The probes now count with a sequence.
@@ -43,15 +65,13 @@ With the executor removed for tables without known code, the scenario for a new 
 
 ## Cost
 
-Tables whose owner is a superuser but whose type or partition is not, and those with `FORCE ROW LEVEL SECURITY`, now have the cost of an ordinary owner's. A trigger of such a
+All tables of an ordinary owner now have the executor's cost and lose `COPY`, as do a superuser's tables with another role's type or partition. A trigger of such a
 superuser's table loses its privileges, because one statement has one role. A table with a `jsonpath` column plans each confined statement. Nothing was timed.
 
 ## What remains
 
-- **The direct path.** The stream writes a table without expressions, partitions or user-defined types outside its executor, with a guard. `CREATE STATISTICS` and the first phase
-  of `CREATE INDEX CONCURRENTLY` take `SHARE UPDATE EXCLUSIVE`, which no write excludes, and the guard runs before the planner reads them. A loop that created and dropped a statistics
-  object for 40 s did not win. An owner who also locks the index makes the planner wait, and wins every time (`new_statistics_run_as_applier_in_direct_write`).
-  Locking the indexes in the guard would only shorten the interval, and a custom plan skips the guard. Only the executor closes it.
-- DDL needs the table's owner. On a superuser's table, a column of another role's domain is added after a search, and a constraint that is added in between runs as the applier's role.
-- A table that the subscription does not write, such as one whose foreign key a `TRUNCATE` checks, can lack an executor. It is locked, searched and then read by the applier's role.
-- A cast that an owner creates during a copy can be reached by a `CHECK` of the staging table that converts an enum to JSON. This was not tried.
+Neither case was reproduced.
+
+- DDL that gives a column another role's enum runs as the applier's role if the table's owner is privileged, or lacks a privilege for it. The enum's owner could give that name to a domain in between.
+  Treating enums like domains would stop such DDL, because an enum has no base type to fall back to.
+- A cast that an owner creates during a copy can be reached by a `CHECK` of the staging table that converts an enum to JSON.

@@ -29,10 +29,8 @@ func (t *Table) getCodeContext(kinds OperationKind) CodeContext {
 }
 
 func (t *Table) runsAsOwner(kinds OperationKind) bool {
-	return t.IsConfined() && t.hasCode || t.getCodeContext(kinds).role != ""
+	return t.IsConfined() || t.getCodeContext(kinds).role != ""
 }
-
-func (t *Table) isShapeOfOwner(s *shape) bool { return s.isConfined || t.runsAsOwner(s.kinds) }
 
 // GetChangeContext returns the context for any INSERT, UPDATE or DELETE of the table.
 func (t *Table) GetChangeContext() CodeContext { return t.getCodeContext(Insert | Update | Delete) }

@@ -23,7 +23,7 @@ func (b *builder) getClaimSQL(key *UniqueKey, alias string) string {
 		texts = append(texts, b.Columns[index].columnType.getCanonicalText(alias+"."+b.Columns[index].name))
 	}
 	keys := fmt.Sprintf("pg_catalog.array_agg(ROW(%d, %s, %s)::pg_catalog.text)", b.OID, pg.QuoteLiteral(key.Name), strings.Join(texts, ", "))
-	if b.shape.isConfined {
+	if b.IsConfined() {
 		return `(pg_catalog.set_config('pgfanout.collected_keys', pg_catalog.concat(pg_catalog.array_cat(
 			nullif(pg_catalog.current_setting('pgfanout.collected_keys', true), '')::pg_catalog.text[], ` + keys + ")), true) IS NOT NULL)"
 	}
@@ -66,7 +66,7 @@ func (b *builder) listKeptKeyConditions() (conditions []string) {
 func (b *builder) buildDuplicateSearch(values []string) string {
 	var queries []string
 	negation := "NOT "
-	if b.shape.isConfined {
+	if b.IsConfined() {
 		negation = "" // the rows advance the cursor of buildTableDuplicateSearch
 	}
 	for _, key := range b.DeferrableKeys {
@@ -80,7 +80,7 @@ func (b *builder) buildDuplicateSearch(values []string) string {
 
 // buildTableDuplicateSearch implements VerifyUnique for all rows. An executor collects a bounded number of keys in each call.
 func (t *Table) buildTableDuplicateSearch() string {
-	query := (&builder{Table: t, shape: &shape{isConfined: t.IsConfined()}}).buildDuplicateSearch(nil)
+	query := (&builder{Table: t, shape: &shape{}}).buildDuplicateSearch(nil)
 	if !t.IsConfined() {
 		return t.ConfineRead(query)
 	}

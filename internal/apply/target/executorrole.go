@@ -12,8 +12,8 @@ import (
 // This file decides which role runs a table's statements.
 //
 // The controlling roles of a table own the table, a partition, an ancestor or a type that it uses, and lack the privileges of the
-// applier's role. Each can add code at any time, and ALTER DOMAIN and CREATE CAST wait for no lock that a write holds. So a
-// search for code cannot prove a statement harmless: a table with a controlling role has an executor, or is refused.
+// applier's role. Each can add code at any time: CREATE STATISTICS, ALTER DOMAIN and CREATE CAST wait for no lock that a write holds. So
+// neither a search for code nor a guard proves a statement harmless: a table with a controlling role has an executor, or is refused.
 
 // executorRole is the role that runs a table's statements.
 type executorRole int
@@ -85,7 +85,7 @@ func (t tableBuilder) confine(code []ownerCodeRow, access tableAccess) error {
 	t.executorRole = role
 	t.executor = new(d.executors[role])
 	t.executor.hasCode = t.hasCode
-	if len(functions) > 0 && role == roleOwner {
+	if len(functions) > 0 && role == roleOwner && (access == accessRows || !d.hasOwnerAccess(access)) {
 		t.preventMerging()
 		return t.chooseRole(d)
 	}
@@ -120,12 +120,6 @@ func (t tableBuilder) requireExecutorPrivileges(role executorRole, functions []o
 		return nil
 	}
 	return refusal.WithTable(t.Source.Name)
-}
-
-// needsExecutor reports whether a statement of the Writer runs in the table's executor. It does not if its guard proves that the table had no
-// expression, partition or user-defined type when the statement was analyzed. That leaves a known race; see journal/decisions/confinement-roles.md.
-func (w *Writer) needsExecutor(t *Table) bool {
-	return t.IsConfined() && (t.hasCode || t.hasExpressions || w.omitsGuards)
 }
 
 // newExecutorPrivilegeError explains the server's message that the role of the table's executor lacks a privilege.

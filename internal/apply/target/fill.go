@@ -27,7 +27,7 @@ func CheckColumnType(ctx context.Context, conn *pgx.Conn, source *schema.Table, 
 // rows that have the value, which is all of them if the subscriber added the column with the same default.
 func (w *Writer) WriteFill(t *Table, index int, value entry.Value) (err error) {
 	column := &t.Columns[index]
-	b := &builder{Table: t, shape: &shape{kinds: Update, isSingleRow: true, isConfined: t.IsConfined()}}
+	b := &builder{Table: t, shape: &shape{kinds: Update, isSingleRow: true}}
 	w.inputs = w.inputs[:0]
 	w.addInput(column.parameterType)
 	w.inputs[0].elements, err = t.appendValue(w.inputs[0].elements, &w.inputs[0].references, index, value)

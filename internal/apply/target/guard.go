@@ -60,7 +60,7 @@ func (t *Table) formatGuard(s *shape) string {
 
 // canContainGuard reports whether the statement of a shape can contain the table's guard.
 func (t *Table) canContainGuard(s *shape) bool {
-	return len(t.definition.guardStatements) > 0 && s.partition != nil && !t.IsPartitioned() && !t.IsHypertable() && !t.isShapeOfOwner(s)
+	return len(t.definition.guardStatements) > 0 && s.partition != nil && !t.IsPartitioned() && !t.IsHypertable() && !t.runsAsOwner(s.kinds)
 }
 
 // deferGuard makes FinishTransaction evaluate the table's guard.
@@ -71,19 +71,13 @@ func (w *Writer) deferGuard(t *Table) {
 	w.unguardedTables[t] = true
 }
 
-// guardSeparately precedes a statement that cannot contain the guard. A trigger that
-// a less privileged owner has just created must not even run in a transaction that then fails.
+// guardSeparately precedes a statement that cannot contain the guard. A trigger that the owner of a
+// partition has just created should not run as the table's owner, even in a transaction that then fails.
 func (w *Writer) guardSeparately(t *Table) {
-	switch {
-	case t.definition.relation.UnprivilegedOwner == "" || w.unguardedTables[t]:
-		w.deferGuard(t)
-	case t.IsPartitioned(): // a lock on all partitions would wait for DDL on any
-		w.queueGuard(t)
-		w.deferGuard(t)
-	default:
-		w.Conn.Queue("LOCK TABLE " + t.name + " IN ROW EXCLUSIVE MODE")
+	if t.IsConfined() && t.IsPartitioned() && !w.unguardedTables[t] {
 		w.queueGuard(t)
 	}
+	w.deferGuard(t)
 }
 
 // guardTruncation precedes a TRUNCATE, which runs in the table's executor only for a known trigger. The lock excludes a new trigger on any partition.

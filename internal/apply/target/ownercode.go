@@ -32,9 +32,15 @@ UNION ALL SELECT '', 0, '', '` + kindControllingRole + `', pg_catalog.pg_get_use
   UNION SELECT relowner FROM pg_catalog.pg_class WHERE oid = ANY ($2 || ARRAY(SELECT relid::oid FROM pg_catalog.pg_partition_ancestors($1)))) owners
 WHERE NOT pg_catalog.pg_has_role(owner, current_user, 'USAGE')`
 
-// typeCodeSQL is ownerCodeSQL for new columns of the table $1, whose types $2 are given as SQL.
+// typeCodeSQL is ownerCodeSQL for new columns of the table $1, whose types $2 are given as SQL. DDL has no confinement role, so the domain of
+// a less privileged role counts as a function, which it can get at any time.
 const typeCodeSQL = codeSearchStartSQL + `
-  SELECT NULL::name, 0::oid, 'type', true, pg_catalog.concat(':resulttype ', pg_catalog.to_regtype(pg_catalog.unnest($2::text[]))::oid) COLLATE "C"` + codeSearchEndSQL
+  SELECT NULL::name, 0::oid, 'type', true, pg_catalog.concat(':resulttype ', pg_catalog.to_regtype(pg_catalog.unnest($2::text[]))::oid) COLLATE "C"` + codeSearchEndSQL + `
+UNION ALL SELECT '', 0, 'of any constraint of domain ' || type::regtype, 'type',
+    CASE WHEN pg_catalog.pg_has_role(typowner, (SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1), 'USAGE') THEN '' ELSE pg_catalog.pg_get_userbyid(typowner)::text END, false
+  FROM expression, LATERAL (SELECT (pg_catalog.regexp_matches(tree, ':resulttype (\d{5,})', 'g'))[1]::oid) used(type),
+    LATERAL (SELECT typowner FROM pg_catalog.pg_type WHERE oid = type AND typtype = 'd' OFFSET 0) domains
+  WHERE NOT pg_catalog.pg_has_role(typowner, current_user, 'USAGE')`
 
 const codeSearchStartSQL = "WITH RECURSIVE expression(default_column, owner, object_kind, is_column_type, tree) AS ("
 

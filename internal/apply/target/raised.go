@@ -87,7 +87,7 @@ var causePrefix = "pgfanout " + rand.Text() + ": "
 // formatRaise returns a boolean expression whose evaluation fails with cause. A table's owner has no access
 // to the schema pgfanout, so its statements fail by an invalid cast, whose error TranslateError converts.
 func (b *builder) formatRaise(cause string) string {
-	if !b.isShapeOfOwner(b.shape) {
+	if !b.runsAsOwner(b.shape.kinds) {
 		return "pgfanout.raise_conflict(" + pg.QuoteLiteral(cause) + ")"
 	}
 	return formatInvalidCast(fmt.Sprintf("conflict %x", cause))
@@ -95,7 +95,7 @@ func (b *builder) formatRaise(cause string) string {
 
 // formatFailure is formatRaise for a cause that is no conflict.
 func (b *builder) formatFailure(cause *failure.Error) string {
-	if !b.isShapeOfOwner(b.shape) {
+	if !b.runsAsOwner(b.shape.kinds) {
 		return GetRaiseSQL(cause)
 	}
 	return formatInvalidCast(encodeFailure(cause))

@@ -27,7 +27,6 @@ type shape struct {
 	keepsDeferrableKeys bool // see Operation
 	isSubscripted       bool // reads the arrays by subscript instead of unnest
 	hasGuard            bool // see guard.go
-	isConfined          bool // runs in the table's executor
 	sizeClass           uint8
 	nullMatches         string // a rune for each match column that isSearchable and NULL; only without Key
 	// unchangedColumns has a rune for each column that the row keeps. It replaces the mask if a trigger has a column list.

@@ -70,7 +70,6 @@ type Table struct {
 	hasColumnTriggers    bool
 	hasBeforeRowTriggers bool
 	hasCode              bool      // its statements can call a function that depends on search_path or the role
-	hasExpressions       bool      // relationRow.HasExpressions, or an unpublished column has a default
 	refusesMerge         bool      // because of a rule or a statement trigger
 	executor             *executor // nil unless IsConfined
 	executorRole         executorRole

@@ -7,13 +7,18 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// ConfineTransfer returns a statement with the effect of sql, which inserts rows of the table into destination. It runs as the
-// table's owner only if that has code, because row security can keep the owner from writing destination.
-func (t *Table) ConfineTransfer(destination schema.TableName, sql string) string {
-	if !t.hasCode {
+// ConfineTransfer returns a statement with the effect of sql, which inserts rows of sourceName into destination. sourceName is the table
+// or a partition, as SQL. It runs as the table's owner only if that has code, because row security can keep the owner from writing destination.
+func (t *Table) ConfineTransfer(sourceName string, destination schema.TableName, sql string) string {
+	confined := fmt.Sprintf("SELECT pgfanout.execute_transfer(%d::oid, %s, %s)", t.OID, pg.QuoteLiteral(destination.Quote()), pg.QuoteLiteral(t.ConfineRead(sql)))
+	switch {
+	case t.hasCode:
+		return confined
+	case t.IsConfined():
+		return fmt.Sprintf("SELECT pgfanout.execute_unless_code(%s, %s, %s)", pg.QuoteLiteral(sourceName), pg.QuoteLiteral(sql), pg.QuoteLiteral(confined))
+	default:
 		return sql
 	}
-	return fmt.Sprintf("SELECT pgfanout.execute_transfer(%d::oid, %s, %s)", t.OID, pg.QuoteLiteral(destination.Quote()), pg.QuoteLiteral(t.ConfineRead(sql)))
 }
 
 // ConfineForSameOwner is ConfineStatement for DDL that also needs the ownership of the table other. It runs as the applier's

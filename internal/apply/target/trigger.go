@@ -100,7 +100,6 @@ func (t tableBuilder) addSubscriberCode(d *definition) error {
 	t.IsSequential = t.IsSequential || t.QueryKinds != 0
 	t.MayDeferTriggers = t.QueryKinds != 0 && d.database.hasDeferrableTriggers
 	t.hasCode = canReadRole
-	t.hasExpressions = d.relation.HasExpressions || slices.ContainsFunc(d.columns, func(row columnRow) bool { return row.HasDefault && t.Source.FindColumn(row.Name) < 0 })
 	if err := t.confine(d.listWriteCode(t.Source), accessRows); err != nil || t.IsConfined() || !canReadRole {
 		return err
 	}

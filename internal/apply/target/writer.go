@@ -178,7 +178,6 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	if s.isRowByRow && t.IsPartitioned() && !operations[0].IsPrepared && !w.omitsGuards && !w.unguardedTables[t] {
 		w.Conn.Queue("LOCK TABLE ONLY " + t.name + " IN SHARE UPDATE EXCLUSIVE MODE")
 	}
-	s.isConfined = w.needsExecutor(t)
 	if t.IsPartitioned() {
 		w.guardSeparately(t)
 	}
@@ -194,7 +193,7 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 		return err
 	}
 	codeContext := t.getCodeContext(s.kinds)
-	usesCopy := s.kinds == Insert && t.canCopy && !s.isConfined && !s.hasTimeOffset && len(operations) >= minCopyRowCount
+	usesCopy := s.kinds == Insert && t.canCopy && !t.IsConfined() && !s.hasTimeOffset && len(operations) >= minCopyRowCount
 	if usesCopy || codeContext.role != "" {
 		w.guardSeparately(t)
 	}
@@ -277,12 +276,12 @@ func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error
 		}
 	}
 	sql := t.getStatement(s, w.addPlanSize)
-	if s.isConfined {
+	if t.IsConfined() {
 		w.queueConfinedInputs(t, sql, len(operations))
 	} else {
 		w.queueInputs(sql, len(operations))
 	}
-	if s.isConfined && s.kinds&(CountKey|VerifyUnique) != 0 {
+	if t.IsConfined() && s.kinds&(CountKey|VerifyUnique) != 0 {
 		w.Conn.Queue("SELECT pgfanout.claim_collected_keys()")
 	}
 	return nil

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Promise: S4: a less privileged owner's functions that a write calls are confined.
 # Trigger: the owner of a subscriber's table without expressions locks its index, and commits a statistics object with its function
-#   while the applier's UPDATE waits for that lock. CONTROL=1 adds a CHECK constraint, with which every statement uses the executor.
+#   while the applier's UPDATE waits for that lock. CONTROL=1 adds a CHECK constraint.
 # Expected: the function runs as the owner, or not at all.
 # Actual: it runs as the applier's role, a superuser in the README's setup.
-# Cause: such a table is written without its executor (needsExecutor in internal/apply/target/executorrole.go). The guard runs when the
+# Cause: such a table is written without its executor. The guard runs when the
 #   statement is analyzed, and the planner reads the statistics objects later. CREATE STATISTICS does not conflict with the lock of a write.
 . "$(dirname "$0")/../lib.sh"
 start_servers

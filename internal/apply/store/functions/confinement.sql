@@ -5,6 +5,11 @@ CREATE OR REPLACE FUNCTION pgfanout.is_confinement_role(role_oid oid) RETURNS bo
     SELECT pg_catalog.starts_with(pg_catalog.pg_get_userbyid(role_oid), 'pgfanout_confined_')
 $$;
 
+CREATE OR REPLACE FUNCTION pgfanout.find_confinement_role(table_oid oid) RETURNS oid LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT min(grantee) FROM aclexplode((SELECT relacl FROM pg_class WHERE oid = table_oid)) WHERE grantee <> 0 AND pgfanout.is_confinement_role(grantee));
+END $$;
+
 -- Returns a function that executes statements as the role, or NULL. The role cannot name it, and so cannot alter it.
 CREATE OR REPLACE FUNCTION pgfanout.provide_executor(owner_oid regrole, may_create boolean, OUT executor_oid oid, OUT executor_name text, OUT executor_version text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -204,40 +209,3 @@ BEGIN
 EXCEPTION WHEN raise_exception THEN
 END $$;
 
--- Precedes the search for code in a table that the applier's role reads itself. The query would otherwise wait for DDL that the search has missed.
-CREATE OR REPLACE FUNCTION pgfanout.lock_definition(locked regclass) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    IF (SELECT relkind IN ('r', 'p') AND NOT pg_has_role(relowner, current_user, 'USAGE') FROM pg_class WHERE oid = locked) THEN
-        EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', locked);
-    END IF;
-END $$;
-
--- Runs a query of a table that returns one bigint. Planning it can call functions of the table's owner, so it returns NULL if
--- the table has such expressions, and neither a confinement role of the table nor its less privileged owner has an executor.
-CREATE OR REPLACE FUNCTION pgfanout.query_as_owner(table_oid oid, query text, OUT result bigint) LANGUAGE plpgsql AS $$
-DECLARE
-    owner_oid constant oid := (SELECT relowner FROM pg_class WHERE oid = table_oid);
-    executor record;
-BEGIN
-    IF NOT pg_has_role(owner_oid, current_user, 'USAGE') THEN
-        executor := pgfanout.provide_executor(coalesce((SELECT min(grantee) FROM aclexplode((SELECT relacl FROM pg_class WHERE oid = table_oid))
-            WHERE grantee <> 0 AND pgfanout.is_confinement_role(grantee)), owner_oid), false);
-        IF executor.executor_oid IS NOT NULL THEN
-            query := format('SELECT pgfanout.leave_executor(pgfanout.enter_executor(%L, %L, true), %s(%L, true))',
-                executor.executor_oid, executor.executor_version, executor.executor_name, 'SET LOCAL row_security = off; ' || query);
-            EXECUTE query INTO result;
-            RETURN;
-        END IF;
-    END IF;
-    PERFORM pgfanout.lock_definition(table_oid);
-    -- The planner evaluates and inlines the functions of indexes and statistics. One that is built in or written in C is harmless.
-    IF EXISTS (SELECT FROM (SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = table_oid
-            UNION ALL SELECT stxexprs::text FROM pg_statistic_ext WHERE stxrelid = table_oid) expressions (tree), regexp_matches(tree, 'funcid (\d{5,})', 'g') called
-        WHERE (SELECT oid >= 16384 AND prolang NOT IN (12, 13) FROM pg_proc WHERE oid = called[1]::oid)) THEN
-        IF pg_has_role(owner_oid, current_user, 'USAGE') THEN
-            result := pgfanout.execute_with_user_search_path(query, true);
-        END IF;
-        RETURN;
-    END IF;
-    EXECUTE query INTO result;
-END $$;
