@@ -1,6 +1,7 @@
 package apply_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -83,7 +84,7 @@ func TestConflictResumesAfterRepairOrSkip(t *testing.T) {
 	top.MustRunCommand(t, "skip", "copy", "--lsn", second.ErrorLSN.String())
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
 	requireText(t, subscriber.Database, "SELECT string_agg(concat(id, owner), ' ' ORDER BY id) FROM item", "1 2 3 5local 6")
-	requireText(t, subscriber.Database, "SELECT lsn FROM pgfanout.skips", second.ErrorLSN.String())
+	requireText(t, subscriber.Database, "SELECT lsn - '0/0' FROM pgfanout.skips", fmt.Sprint(uint64(second.ErrorLSN)))
 }
 
 func TestPreparedTransactionEndedExternallyIsConflict(t *testing.T) {

@@ -22,6 +22,7 @@ const sampleSQL = `CREATE OR REPLACE FUNCTION convert_value(source text) RETURNS
 	BEGIN RETURN source::%[2]s::text; EXCEPTION WHEN data_exception OR syntax_error THEN RETURN NULL; END $$;
 	DELETE FROM sample; INSERT INTO sample SELECT substr(record_send(ROW(value)), 13) AS data, 
 		CASE WHEN pg_typeof(value) = pg_typeof((NULL::%[2]s).value) AND pg_typeof(value)::text LIKE 'interval%%' THEN t::text -- its input rejects the minimum
+		WHEN pg_typeof(value)::text LIKE 'pg_lsn%%' THEN convert_value(regexp_replace(t::text, '/0+(?=[0-9A-F])', '/', 'g')) -- 19 pads it
 		ELSE convert_value(t::text) END AS expected FROM %[1]s t`
 
 type conversionSample struct {

@@ -91,8 +91,9 @@ func (s *session) newComparison(ctx context.Context, target *publication.Table, 
 				return nil, err
 			}
 		}
-		c.publisherSide.expressions = append(c.publisherSide.expressions, buildConversion(column, c.subscriberSide.columns[index]))
-		c.subscriberSide.expressions = append(c.subscriberSide.expressions, buildPublishedFields(c.table.Columns[index], c.subscriberSide.columns[index]))
+		sourceType := c.table.Columns[index].Type
+		c.publisherSide.expressions = append(c.publisherSide.expressions, normalizeLSNs(sourceType, buildConversion(column, c.subscriberSide.columns[index])))
+		c.subscriberSide.expressions = append(c.subscriberSide.expressions, normalizeLSNs(sourceType, buildPublishedFields(c.table.Columns[index], c.subscriberSide.columns[index])))
 		if err := c.addExactValue(ctx, index); err != nil {
 			return nil, err
 		}
@@ -165,6 +166,18 @@ func buildConversion(publisher, subscriber published.Column) string {
 		return name
 	}
 	return fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s)::%s END", name, subscriber.BaseType)
+}
+
+// normalizeLSNs removes the zeros with which PostgreSQL 19 pads the text of a pg_lsn. It leaves a composite value
+// unchanged, whose other fields could differ in such zeros.
+func normalizeLSNs(valueType *schema.Type, expression string) string {
+	for valueType.Element != nil {
+		valueType = valueType.Element
+	}
+	if valueType.OID != datum.LSNOID {
+		return expression
+	}
+	return "regexp_replace((" + expression + `)::text COLLATE "C", '/0+(?=[0-9A-F])', '/', 'g')`
 }
 
 // buildText returns the text from which a value is restored, unless hasInexactText.
