@@ -113,7 +113,12 @@ func (p *promotion) checkOmittedPartitions(ctx context.Context) error {
 			return err
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return verify.VisitUnloggedPartitions(ctx, p.publisher, p.subscription, func(result *verify.Result) error {
+		return fmt.Errorf("table %s lacks %d rows: %s", result.Table, result.OmittedCount, result.Note)
+	})
 }
 
 // checkInDoubt refuses the transactions that were prepared before the position, and whose rows the subscriber lacks.
