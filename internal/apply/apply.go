@@ -30,6 +30,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
@@ -62,6 +63,7 @@ type applier struct {
 	lockTimeouts       lockTimeoutPolicy
 	lockOrder          lockOrder
 	sharedCreation     sharedCreation
+	separateLeaves     []entry.RemainingLeaf // see protocol.StreamRequest
 	catalogLocks       catalogLockState
 	subscriberTimeline subscriberTimeline
 	files              fileChecker

@@ -58,6 +58,9 @@ func (w *entryWriter) runBinder(step func(*tableBinder) error) error {
 func (w *entryWriter) bindTables() error {
 	return w.runBinder(func(b *tableBinder) error {
 		w.tables.isTarget = nil
+		if err := b.checkRemainingLeaves(w.copy.omittedLeaves); err != nil {
+			return err
+		}
 		if err := b.requireNoUnappliedChange(); err != nil {
 			return err
 		}

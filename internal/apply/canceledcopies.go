@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -69,4 +70,35 @@ func (b *tableBinder) requireNoUnappliedChange() error {
 		}
 	}
 	return nil
+}
+
+// checkRemainingLeaves ends the Copy entry if it omits changes that a retired root needs, or repeats those that the root gets through a
+// partition. The next attempt requests the right ones.
+func (b *tableBinder) checkRemainingLeaves(omittedLeaves []entry.RemainingLeaf) error {
+	var restart error
+	var separateLeaves []entry.RemainingLeaf
+	for _, leaf := range slices.Concat(omittedLeaves, *b.schema.separateLeaves) {
+		name, isCopied := b.expectedNames[leaf.Target]
+		if !isCopied {
+			continue
+		}
+		root, err := b.store.FindRetiredTable(b.sessionContext, leaf.Root)
+		if err != nil {
+			return err
+		}
+		descendants, err := b.readDescendants(root)
+		if err != nil {
+			return err
+		}
+		_, isBelow := descendants[name]
+		isSeparate := root != 0 && !isBelow
+		if isSeparate {
+			separateLeaves = append(separateLeaves, leaf)
+		}
+		if isSeparate != slices.Contains(*b.schema.separateLeaves, leaf) {
+			restart = order.NewRestart("the relay must know whether table %s is below its former root", name)
+		}
+	}
+	*b.schema.separateLeaves = separateLeaves
+	return restart
 }

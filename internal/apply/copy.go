@@ -42,9 +42,10 @@ type copyWriter struct {
 	openWriter func() (*target.Writer, error)
 
 	preparesToResend  []pg.LSN
-	alteredTables     []schema.TableName // see entry.CopyStart
-	departures        []entry.Departure  // likewise
-	intersectedTables []pg.OID           // likewise
+	alteredTables     []schema.TableName    // see entry.CopyStart
+	departures        []entry.Departure     // likewise
+	intersectedTables []pg.OID              // likewise
+	omittedLeaves     []entry.RemainingLeaf // likewise
 	shouldSwap        bool
 	installedTables   map[schema.TableName]bool
 	claimedTables     map[schema.TableName]*target.Table
@@ -91,7 +92,7 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 			return err
 		}
 	}
-	w.alteredTables, w.departures, w.intersectedTables = start.AlteredTables, start.Departures, start.IntersectedTables
+	w.alteredTables, w.departures, w.intersectedTables, w.omittedLeaves = start.AlteredTables, start.Departures, start.IntersectedTables, start.OmittedLeaves
 	for _, departure := range start.Departures {
 		w.mayGetPreparedRows[departure.Table] = true
 	}

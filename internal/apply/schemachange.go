@@ -45,6 +45,7 @@ type schemaState struct {
 	// failedCreationSQL is the ddl.Statement.CreationSQL of the statement that has failed.
 	failedCreationSQL string
 	sharedCreation    *sharedCreation
+	separateLeaves    *[]entry.RemainingLeaf
 }
 
 // queryTransaction calls run after all earlier changes of the entry. Meanwhile the control connection is that

@@ -58,6 +58,8 @@ type TablePosition struct {
 	// OIDs of its retired partitions.
 	IsParent      bool     `json:"is_parent,omitzero"`
 	RetiredLeaves []pg.OID `json:"retired_leaves,omitzero"`
+	// IsSeparate reports that the table is retired, and that the subscription writes no table below it.
+	IsSeparate bool `json:"is_separate,omitzero"`
 }
 
 // StreamRequest opens the stream of one subscription. The relay takes the publications and
@@ -89,6 +91,8 @@ type StreamRequest struct {
 	Staged []StagedTables `json:"staged,omitzero"`
 	// SkippedLSNs lists the transactions that a Copy entry omits, except from the copied tables.
 	SkippedLSNs []pg.LSN `json:"skipped_lsns,omitzero"`
+	// SeparateLeaves has those of an earlier attempt's entry.CopyStart.OmittedLeaves that are not below their roots on the subscriber.
+	SeparateLeaves []entry.RemainingLeaf `json:"separate_leaves,omitzero"`
 }
 
 // StreamInfo is the relay's answer to a StreamRequest.

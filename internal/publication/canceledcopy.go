@@ -244,7 +244,10 @@ func intersectFilters(earlier, later []RowFilter) []RowFilter {
 
 // newCanceledRoute returns the route of a source whose target is excluded, or nil if its changes are omitted.
 func (f *Filter) newCanceledRoute(current member, input *schema.Table, canceled canceledCopy) *route {
-	if !f.isCopyCanceled(current.target) || f.isInCopySlice(input.OID) || canceled.isAbsent || f.isRequested[current.target.Table.Name] {
+	if !f.isCopyCanceled(current.target) || canceled.isAbsent || f.isRequested[current.target.Table.Name] {
+		return nil
+	}
+	if f.isInCopySlice(input.OID) && !f.needsLeafChanges(current.target, input.OID) {
 		return nil
 	}
 	if !canceled.isOutdated && !f.isRefused[current.target.Table.Name] {

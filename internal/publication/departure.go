@@ -26,9 +26,9 @@ type Departure struct {
 	StoredState *schema.State
 	// HasLaterRows reports that the output for a held stream can have rows of the target after its departure.
 	HasLaterRows bool
-	// IsParent and RetiredLeaves are as in protocol.TablePosition.
-	IsParent      bool
-	RetiredLeaves []pg.OID
+	// IsParent, IsSeparate and RetiredLeaves are as in protocol.TablePosition.
+	IsParent, IsSeparate bool
+	RetiredLeaves        []pg.OID
 
 	canceled canceledCopy
 }
@@ -72,56 +72,69 @@ func (f *Filter) GetHeldDepartures() map[pg.OID]Departure {
 }
 
 // restoreDepartedTarget takes a route without a target.
-func (f *Filter) restoreDepartedTarget(r *route) (_ *route, err error) {
+func (f *Filter) restoreDepartedTarget(r *route) (*route, error) {
 	relation, exists := f.state.Relations.Find(r.input.OID)
 	if !exists {
 		return r, nil
 	}
 	for _, ancestor := range listAncestors(f.state, relation) {
-		oid := ancestor.Table.OID
-		departure := f.heldDepartures[oid]
-		if departure.LSN > f.resentLSN {
-			departure.HasLaterRows = true
-			f.heldDepartures[oid] = departure
-		} else {
-			if departure, err = f.deliveryHistory.ReadDeparture(f.resentLSN, oid); err != nil {
-				return nil, err
-			} else if departure.State == nil {
-				continue
-			}
+		target, departure, err := f.findDepartedTarget(ancestor.Table.OID)
+		if err != nil {
+			return nil, err
 		}
-		f.details.isUsed, f.details.hasOwnRoutes = true, true
-		target, isBuilt := f.departedTargets[oid]
-		if !isBuilt {
-			if target, err = f.buildDepartedTarget(oid, departure); err != nil {
-				return nil, err
-			}
-			f.departedTargets[oid] = target
-		}
-		if target == nil {
-			continue
-		}
-		switch index := slices.IndexFunc(target.Sources, func(source Source) bool { return source.Table.OID == r.input.OID }); {
-		case index < 0, f.takePrepareLSN != nil && f.isInCopySlice(r.input.OID):
+		source, isSource := target.findSource(r.input.OID)
+		isCopied := isSource && f.takePrepareLSN != nil && f.isInCopySlice(r.input.OID)
+		switch {
+		case !isSource, isCopied && !f.needsLeafChanges(target, r.input.OID):
 		case departure.IsParent && !slices.Contains(departure.RetiredLeaves, r.input.OID):
 			if _, isPublished := f.slice.findMember(r.input.OID); !isPublished && !f.isRequested[departure.Name] {
-				r = target.newRoute(target.Sources[index], r.input, false)
+				r = target.newRoute(source, r.input, false)
 				r.rejectChanges(r.wrapError(errMissingLeaf))
 				return r, nil
 			}
 		case f.takePrepareLSN == nil || !f.isAwaitingCopy(target):
-			return f.restorePreparedActions(target.newRoute(target.Sources[index], r.input, false), *target.state)
+			return f.restorePreparedActions(target.newRoute(source, r.input, false), *target.state)
 		default:
 			canceled := departure.canceled
 			if canceled.target != nil {
 				canceled.target = intersectTargets(canceled.target, target)
 			}
-			if restored := f.newCanceledRoute(member{target: target, source: target.Sources[index]}, r.input, canceled); restored != nil {
+			if restored := f.newCanceledRoute(member{target: target, source: source}, r.input, canceled); restored != nil {
 				return restored, nil
 			}
 		}
 	}
 	return f.omitUnpublishedTable(r)
+}
+
+// findDepartedTarget returns nil unless a target has left the slice since the PREPARE of the open entry.
+func (f *Filter) findDepartedTarget(oid pg.OID) (target *Table, departure Departure, err error) {
+	if departure = f.heldDepartures[oid]; departure.LSN > f.resentLSN {
+		departure.HasLaterRows = true
+		f.heldDepartures[oid] = departure
+	} else if departure, err = f.deliveryHistory.ReadDeparture(f.resentLSN, oid); err != nil || departure.State == nil {
+		return nil, departure, err
+	}
+	f.details.isUsed, f.details.hasOwnRoutes = true, true
+	target, isBuilt := f.departedTargets[oid]
+	if !isBuilt {
+		if target, err = f.buildDepartedTarget(oid, departure); err == nil {
+			f.departedTargets[oid] = target
+		}
+	}
+	return target, departure, err
+}
+
+// findSource accepts a nil target.
+func (t *Table) findSource(oid pg.OID) (Source, bool) {
+	if t == nil {
+		return Source{}, false
+	}
+	index := slices.IndexFunc(t.Sources, func(source Source) bool { return source.Table.OID == oid })
+	if index < 0 {
+		return Source{}, false
+	}
+	return t.Sources[index], true
 }
 
 // buildDepartedTarget returns a target with the name and the types that the subscriber's table has, or nil for a parent.

@@ -48,6 +48,7 @@ type Filter struct {
 	openEntry
 	resendState
 	canceledCopies
+	leafLayout
 
 	isFixed   bool   // Schema messages do not change state
 	stableLSN pg.LSN // the end of the last entry for which MayAffectOtherTables holds, or 0

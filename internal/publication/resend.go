@@ -62,7 +62,11 @@ func (f *Filter) restorePreparedRoute(r *route) (*route, error) {
 	case f.isAwaitingCopy(r.target):
 		return r, nil
 	}
-	return f.restorePreparedActions(r, *f.state)
+	restored, err := f.restorePreparedActions(r, *f.state)
+	if err != nil {
+		return nil, err
+	}
+	return f.addFormerRoots(restored)
 }
 
 // omitUnpublishedTable removes the failure for a missing publication from a route, if that existed at the PREPARE without the table.

@@ -32,7 +32,8 @@ type route struct {
 	// wrote them, if input has columns beyond those of the state.
 	// Such a column was dropped later in a committed transaction, but was added by a prepared one.
 	prepared *route
-	widened  *route // under the later version of target; see mayMatchLaterFilter
+	parts    []*route // see addFormerRoots
+	widened  *route   // under the later version of target; see mayMatchLaterFilter
 
 	insert, update, delete rule
 	storedPredicate        *rowfilter.Predicate // see mayStoreRejectedRow

@@ -75,6 +75,8 @@ func (f *Filter) divertRow(dst []byte, r *route, message entry.Message, cause er
 	switch {
 	case errors.Is(cause, errAwaitsRefill):
 		return f.processOmittedChange(dst, r, message)
+	case errors.Is(cause, errSeveralTargets):
+		return f.processParts(dst, r, message)
 	case errors.Is(cause, errUnknownOrder):
 		dst, err = f.orderCreatedRows(dst, r.target.Table.OID)
 	case errors.Is(cause, errEndsRefill):

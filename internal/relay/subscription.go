@@ -135,6 +135,7 @@ func (s *subscriptionStream) buildOptions() (stream.Options, error) {
 	options.TablePositions = s.request.TablePositions
 	options.MarksAllResolved = s.request.MarksAllResolved
 	options.SkippedLSNs = s.request.SkippedLSNs
+	options.SeparateLeaves = s.request.SeparateLeaves
 	return options, nil
 }
 

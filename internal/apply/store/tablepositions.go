@@ -33,15 +33,24 @@ func (s *Store) ListTablePositions(ctx context.Context, minLSN pg.LSN) ([]protoc
 		SELECT publisher_oid, copy_lsn, stored_lsn, CASE WHEN relname IS NULL THEN 0 WHEN pgfanout.find_other_writer($1, table_oid) IS NULL THEN departure_lsn ELSE 0 END,
 			(SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text, is_parent IS TRUE,
 			CASE WHEN is_parent THEN ARRAY(SELECT leaf.publisher_oid FROM pgfanout.list_descendants(table_oid), pgfanout.get_ownership($1, member) leaf
-				WHERE leaf.state = 'retired' AND leaf.publisher_oid IS NOT NULL) END
+				WHERE leaf.state = 'retired' AND leaf.publisher_oid IS NOT NULL) END,
+			CASE WHEN NOT is_parent THEN NOT EXISTS (SELECT FROM pgfanout.list_descendants(table_oid), pgfanout.get_ownership($1, member) leaf
+				WHERE leaf.state <> 'retired') ELSE false END
 		FROM positions LEFT JOIN retired USING (publisher_oid) LEFT JOIN pg_class ON oid = table_oid`, s.ID, int64(minLSN)) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (position protocol.TablePosition, err error) {
 		var copyLSN, storedLSN, departureLSN int64
 		err = row.Scan(&position.OID, &copyLSN, &storedLSN, &departureLSN, &position.RetiredName.Namespace, &position.RetiredName.Name,
-			&position.IsParent, &position.RetiredLeaves)
+			&position.IsParent, &position.RetiredLeaves, &position.IsSeparate)
 		position.CopyLSN, position.StoredLSN, position.DepartureLSN = pg.LSN(copyLSN), pg.LSN(storedLSN), pg.LSN(departureLSN)
 		return position, err
 	})
+}
+
+// FindRetiredTable returns the table that the subscription has retired last for one of the publisher's, or 0.
+func (s *Store) FindRetiredTable(ctx context.Context, publisherOID pg.OID) (table pg.OID, err error) {
+	const query = `SELECT coalesce((SELECT table_oid::oid FROM (` + retiredTablesSQL + `) tables WHERE publisher_oid = $2::oid), 0)`
+	err = s.Conn.QueryRow(ctx, query, s.ID, publisherOID).Scan(&table)
+	return table, err
 }
 
 // RecordDeparture stores protocol.TablePosition.DepartureLSN and StoredLSN.

@@ -91,6 +91,12 @@ type Departure struct {
 	StoredLSN pg.LSN // as in protocol.TablePosition
 }
 
+// RemainingLeaf is a target of the slice that is a partition of Root, which has left the slice.
+type RemainingLeaf struct {
+	Root   pg.OID `json:"root"`
+	Target pg.OID `json:"target"`
+}
+
 // CopyStart is the first message of a Copy entry. The entry completes every pending copy.
 type CopyStart struct {
 	Prepares []UnresolvedPrepare // in LSN order
@@ -100,6 +106,8 @@ type CopyStart struct {
 	Departures []Departure
 	// IntersectedTables has the tables whose copies those entries have canceled. Their changes can conflict with outdated rows.
 	IntersectedTables []pg.OID
+	// OmittedLeaves has the targets with a change that their roots lack, unless the subscriber has those targets below them.
+	OmittedLeaves []RemainingLeaf
 }
 
 // AppendCopyStart appends a CopyStart message.
@@ -110,7 +118,10 @@ func AppendCopyStart(dst []byte, start CopyStart) []byte {
 	message = codec.AppendList(codec.AppendList(message, start.AlteredTables, schema.AppendTableName), start.Departures, func(dst []byte, departure Departure) []byte {
 		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, departure.Table), departure.LSN), departure.StoredLSN)
 	})
-	return FinishMessage(codec.AppendList(message, start.IntersectedTables, codec.AppendInteger), len(dst))
+	message = codec.AppendList(codec.AppendList(message, start.IntersectedTables, codec.AppendInteger), start.OmittedLeaves, func(dst []byte, leaf RemainingLeaf) []byte {
+		return codec.AppendInteger(codec.AppendInteger(dst, leaf.Root), leaf.Target)
+	})
+	return FinishMessage(message, len(dst))
 }
 
 // ParseCopyStart decodes a CopyStart message. The result aliases the message.
@@ -120,6 +131,8 @@ func ParseCopyStart(message Message) (CopyStart, error) {
 			return UnresolvedPrepare{LSN: codec.ReadInteger[pg.LSN](r), Effect: codec.ReadInteger[PrepareEffect](r), Messages: r.ReadBytes()}
 		}), AlteredTables: codec.ReadList(r, schema.ReadTableName), Departures: codec.ReadList(r, func(r *codec.Reader) Departure {
 			return Departure{Table: codec.ReadInteger[pg.OID](r), LSN: codec.ReadInteger[pg.LSN](r), StoredLSN: codec.ReadInteger[pg.LSN](r)}
-		}), IntersectedTables: codec.ReadList(r, codec.ReadInteger[pg.OID])}
+		}), IntersectedTables: codec.ReadList(r, codec.ReadInteger[pg.OID]), OmittedLeaves: codec.ReadList(r, func(r *codec.Reader) RemainingLeaf {
+			return RemainingLeaf{Root: codec.ReadInteger[pg.OID](r), Target: codec.ReadInteger[pg.OID](r)}
+		})}
 	})
 }

@@ -112,7 +112,7 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 	if err = w.attachEarlyPrepares(ctx, selected, prepares, end.LSN); err != nil {
 		return err
 	}
-	start := entry.CopyStart{Prepares: prepares, AlteredTables: selected.altered.listNames(), IntersectedTables: selected.intersectedTables}
+	start := entry.CopyStart{Prepares: prepares, AlteredTables: selected.altered.listNames(), IntersectedTables: selected.intersectedTables, OmittedLeaves: selected.omittedLeaves}
 	for oid, departure := range selected.departures {
 		if departure.HasLaterRows || len(prepares) > 0 && prepares[0].LSN < departure.LSN {
 			start.Departures = append(start.Departures, entry.Departure{Table: oid, LSN: departure.LSN, StoredLSN: departure.StoredLSN})
@@ -274,6 +274,10 @@ func (w *switchWriter) findLastRedefinition(ctx context.Context, selected *selec
 func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *selection, prepares []entry.UnresolvedPrepare, endLSN pg.LSN) error {
 	isCopied := map[schema.TableID]bool{}
 	history := w.newDeliveryHistory(ctx, endLSN)
+	for oid, position := range history.positions {
+		position.IsSeparate = false // the copy can put a table below a retired one
+		history.positions[oid] = position
+	}
 	for _, target := range selected.targets {
 		isCopied[target.Table.ID] = true
 		history.positions[target.Table.OID] = protocol.TablePosition{OID: target.Table.OID, CopyLSN: endLSN}
@@ -311,6 +315,9 @@ func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *select
 	}
 	filter := publication.NewFilter(w.Publications, selected.state, nil)
 	filter.SetDeliveryHistory(history)
-	return readPrepares(ctx, w.getLogSource(), slices.Sorted(maps.Keys(byLSN)),
+	filter.SetSeparateLeaves(w.SeparateLeaves)
+	err := readPrepares(ctx, w.getLogSource(), slices.Sorted(maps.Keys(byLSN)),
 		newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, collectMessage) }))
+	selected.omittedLeaves = append(selected.omittedLeaves, filter.ListOmittedLeaves()...)
+	return err
 }

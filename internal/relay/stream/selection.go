@@ -52,6 +52,7 @@ type selection struct {
 	departures        map[pg.OID]publication.Departure
 	intersectedTables []pg.OID
 	attachedOIDs      []pg.OID
+	omittedLeaves     []entry.RemainingLeaf // attachEarlyPrepares adds those of its entries
 
 	unwrittenOIDs []pg.OID // those of attachedOIDs that have never had a row
 }
@@ -135,6 +136,7 @@ func (p *copyPlanner) findExcluded(ctx context.Context, endLSN pg.LSN, selected 
 		}
 		selected.incompleteTable, selected.departures = filter.GetIncompleteTable(), filter.GetHeldDepartures()
 		selected.intersectedTables, selected.attachedOIDs = filter.ListIntersectedTables(), filter.ListAttachedTables()
+		selected.omittedLeaves = filter.ListOmittedLeaves()
 	}
 	return nil
 }
@@ -148,6 +150,7 @@ func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, sel
 	}
 	defer source.close()
 	filter := publication.NewFilter(p.Publications, p.viewState(source.reader.GetState()), selected.excluded.listNames())
+	filter.SetSeparateLeaves(p.SeparateLeaves)
 	filter.SetCopyState(selected.state, selected.unwrittenOIDs)
 	history := p.newDeliveryHistory(ctx, endLSN)
 	if err = filter.SetPendingCopies(p.PendingCopies, p.Position, history.readRetainedState); err != nil {

@@ -76,6 +76,7 @@ type Options struct {
 	PendingCopies    []entry.PendingCopy
 	Staged           []protocol.StagedTables
 	SkippedLSNs      []pg.LSN
+	SeparateLeaves   []entry.RemainingLeaf
 	CopyableLSNs     []pg.LSN // the result of ListCopyablePrepares, if the slot has given up a Prepare entry that is needed
 }
 
