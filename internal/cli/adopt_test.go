@@ -30,7 +30,9 @@ func TestAdoptRefusesAnLSNAfterTheBackup(t *testing.T) {
 	startRelay(t, top)
 	forkLSN := promoteBaseBackup(t, top)
 	top.Publisher.MustExec(t, "INSERT INTO event DEFAULT VALUES")
-	requireCommand(t, top, "adopt replica --lsn "+top.Publisher.MustQueryText(t, "SELECT pg_current_wal_lsn()"), 1, "use --lsn "+forkLSN)
+	parsedLSN, err := pg.ParseLSN(forkLSN) // PostgreSQL 19 pads the text
+	topology.RequireNoError(t, err)
+	requireCommand(t, top, "adopt replica --lsn "+top.Publisher.MustQueryText(t, "SELECT pg_current_wal_lsn()"), 1, "use --lsn "+parsedLSN.String())
 	requireCommand(t, top, "adopt replica --lsn "+forkLSN, 0)
 	topology.RequireNoError(t, top.Subscribers[0].Applier.Start())
 	top.RequireConverged(t)

@@ -62,7 +62,7 @@ func TestPositionIsTheLaterOfSlotAndOrigin(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	slotLSN := pgserver.MustQueryValue[string](t, publisherConn, "SELECT confirmed_flush_lsn::text FROM pg_replication_slots")
+	slotLSN := pgserver.MustQueryValue[pg.LSN](t, publisherConn, "SELECT (confirmed_flush_lsn - '0/0')::int8 FROM pg_replication_slots").String()
 	for originLSN, expected := range map[string]string{"0/10": slotLSN, "5/10": "5/10"} {
 		pgserver.MustExec(t, subscriberConn, "SELECT pg_replication_origin_advance('pg_' || $1::oid, $2::text::pg_lsn)", subscription.OID, originLSN)
 		if actual, err := subscription.ReadPosition(ctx, subscriberConn, publisherConn); err != nil || actual.GetLSN().String() != expected {
