@@ -34,6 +34,10 @@ func (s *session) recordBaselineColumns(state *order.State) error {
 
 // RecordColumns is recordBaselineColumns for an adoption, which a resync can follow without any session.
 func (m *Maintenance) RecordColumns(ctx context.Context, client *protocol.Client, subscriptionName string) error {
+	// Without the marker of that call, the first session would take the records for those of an earlier release.
+	if err := m.Store.RebindRestoredColumns(ctx); err != nil {
+		return err
+	}
 	tables, err := m.Store.ListUnrecordedTables(ctx)
 	if err == nil {
 		_, err = recordColumns(ctx, m.Store, client, subscriptionName, m.State, tables)

@@ -14,7 +14,7 @@ and one of those guesses printed repair SQL that exchanged unrelated columns.
 | A type whose output is the column's name, as `regclass` is for a table | PostgreSQL has none. |
 | An object that depends on the column (view, statistics, grant), which a dump writes with the present name | Not built. It needs a privilege on the user's table, and a view blocks `DROP COLUMN`. |
 | Store the name, and match it when the first applier starts | This is what 0.4.0 did with the publisher's names. A migration between the restore and that start defeats it. |
-| Store the name, and compute the number in a generated column | Chosen. A dump omits generated values, so the load of the row binds it. An earlier prototype had tested this in psql on 15 and 18 with plain, `--inserts`, parallel and data-only restores and `pg_upgrade`. The scenarios repeat all but the parallel restore. |
+| Store the name, and compute the number in a generated column | Chosen. A dump omits generated values, so the load of the row binds it. An earlier prototype had tested this in psql on 15 and 18 with plain, `--inserts`, parallel and data-only restores and `pg_upgrade`. The scenarios repeat each of those. |
 | Put that generated column into new record tables, one row for each column | Rejected by reading. Four tables hold attnums, twelve files read them, and prepared transactions of 0.4.0 still insert into the old tables after the upgrade. |
 | One row for each table, with all names by attnum, through which the four tables are translated once | Chosen. No reader changes, the migration alters no locked table, and the whole list can be verified. |
 

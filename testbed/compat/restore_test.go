@@ -9,6 +9,14 @@ import (
 
 func (s *scenario) restoreSubscriber(ctx context.Context, dumpArguments []string) error {
 	subscriber := s.top.Subscribers[0]
+	if slices.Contains(dumpArguments, "--format=custom") {
+		path := filepath.Join(subscriber.Server.Directory, "dump")
+		if _, err := subscriber.Server.RunProgram(ctx, "pg_dump", "--format=custom", "--file", path, subscriber.GetDSN()); err != nil {
+			return err
+		}
+		_, err := subscriber.Server.RunProgram(ctx, "pg_restore", "--clean", "--exit-on-error", "--jobs=3", "--dbname", subscriber.GetDSN(), path)
+		return err
+	}
 	dumps := [][]string{dumpArguments}
 	if slices.Contains(dumpArguments, "--data-only") {
 		dumps = slices.Insert(dumps, 0, []string{"--schema-only"})

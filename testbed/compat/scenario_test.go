@@ -35,7 +35,8 @@ const stepTimeout = time.Minute
 //	start_relay                                      starts the relay, and waits until it decodes
 //	stop_relay                                       stops the relay with a checkpoint, so that it decodes no earlier WAL again
 //	restore_dump                                     runs the publisher's pg_dump --schema-only on the subscriber
-//	restore_subscriber [ARGUMENT...]                 replaces the subscriber's contents by their pg_dump; --data-only follows --schema-only
+//	restore_subscriber [ARGUMENT...]                 replaces the subscriber's contents by their pg_dump; --data-only follows --schema-only,
+//	                                                 and --format=custom is restored in parallel
 //	kill relay|applier
 //	count_escapes                                    creates probe.report_escape() on both servers; any call of it fails the scenario
 //	pgfanout ARGUMENT...                             runs a command

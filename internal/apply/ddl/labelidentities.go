@@ -19,7 +19,7 @@ type EnumChange struct {
 	version       *schema.SliceTable
 }
 
-// ListEnumChanges omits the types whose labels are known to be unchanged. With hasSkippedChanges, no Before tells that.
+// ListEnumChanges omits the types whose labels are known to be unchanged. With hasSkippedChanges, an equal Before does not prove that.
 func (c *Catalog) ListEnumChanges(changes []*schema.TableChange, hasSkippedChanges bool) (enums []EnumChange) {
 	isListed, hasEarlierVersion := map[pg.OID]bool{}, indexEarlierTypes(changes)
 	visitFinalTypes(changes, func(change *schema.TableChange, before, after *schema.Type) {
@@ -27,10 +27,11 @@ func (c *Catalog) ListEnumChanges(changes []*schema.TableChange, hasSkippedChang
 		if existing == nil || existing.Kind != schema.KindEnum || after.Kind != schema.KindEnum || isListed[after.OID] {
 			return
 		}
-		if hasSkippedChanges || !hasEarlierVersion[after.OID] {
+		if slices.Equal(before.Labels, after.Labels) {
+			if hasEarlierVersion[after.OID] && !hasSkippedChanges {
+				return
+			}
 			before = nil
-		} else if slices.Equal(before.Labels, after.Labels) {
-			return
 		}
 		if totalCount, otherTypeCount := c.countColumnsOfType(change, after); otherTypeCount < totalCount {
 			isListed[after.OID] = true

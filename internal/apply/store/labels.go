@@ -46,6 +46,7 @@ func (s *Store) RecordLabels(ctx context.Context, typeOID pg.OID, labels []schem
 }
 
 // ListLabelReaders describes the objects whose definition has a constant of an enum type, or of its array, and the text of label.
+// A function whose body is a string has no dependencies, so that text suffices for it.
 func (s *Store) ListLabelReaders(ctx context.Context, typeOID pg.OID, label string) (readers []string, err error) {
 	literal := "'" + label + "'" // the query gives array elements the same delimiters
 	if strings.ContainsAny(label, `{},"'\`) {
@@ -60,6 +61,10 @@ func (s *Store) ListLabelReaders(ctx context.Context, typeOID pg.OID, label stri
 				WHEN 'pg_proc'::regclass THEN pg_get_function_sqlbody(objid)
 				WHEN 'pg_policy'::regclass THEN (SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy WHERE oid = objid)
 				WHEN 'pg_attrdef'::regclass THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE oid = objid) END) source (definition)
-		WHERE strpos(translate(definition, '{},"', repeat(chr(39), 4)), $2) > 0 ORDER BY 1)`, typeOID, literal).Scan(&readers)
+		WHERE strpos(translate(definition, '{},"', repeat(chr(39), 4)), $2) > 0
+		UNION SELECT pg_describe_object(p.tableoid, oid, 0) FROM pg_proc p
+		WHERE oid >= 16384 AND pronamespace <> 'pgfanout'::regnamespace AND strpos(prosrc, quote_literal($3::text)) > 0
+			AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
+		ORDER BY 1)`, typeOID, literal, label).Scan(&readers)
 	return readers, err
 }
