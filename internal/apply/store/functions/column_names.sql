@@ -47,7 +47,9 @@ $$;
 -- Gives the records of all subscriptions the OIDs and attnums of a restored database. A table is unbound if its columns or those of an
 -- ancestor have changed on the subscriber since the last pgfanout.record_column_names, or if an earlier release has written the dump.
 -- Its rows of pgfanout.replicated_columns then get the recorded_oid 0, and its other records are deleted.
-CREATE OR REPLACE FUNCTION pgfanout.rebind_restored_columns() RETURNS void LANGUAGE plpgsql SET jit = off SET enable_seqscan = on AS $$
+CREATE OR REPLACE FUNCTION pgfanout.rebind_restored_columns() RETURNS void LANGUAGE plpgsql
+SET jit = off SET enable_seqscan = on SET enable_nestloop = off -- restored tables have no statistics
+AS $$
 DECLARE
     histories pgfanout.former_columns[];
     creations pgfanout.created_columns[];
@@ -67,8 +69,8 @@ BEGIN
             WHERE restored_attnums IS NULL AND array_remove(names, NULL) <@ ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = table_oid));
         -- A dump has the OID of a dropped table as a number, which can be that of another table now.
         WITH RECURSIVE latest AS MATERIALIZED (SELECT DISTINCT ON (table_oid) * FROM pgfanout.column_names ORDER BY table_oid, recorded_oid = table_oid, id DESC),
-        unbound (member) AS (SELECT table_oid::oid FROM latest WHERE restored_attnums IS NULL OR EXISTS (SELECT FROM pgfanout.replicated_columns r
-                WHERE (r.table_oid, r.recorded_oid) = (latest.table_oid, latest.recorded_oid) AND attnum > cardinality(names))
+        unbound (member) AS (SELECT table_oid::oid FROM latest WHERE restored_attnums IS NULL
+            UNION SELECT table_oid FROM latest JOIN pgfanout.replicated_columns USING (table_oid, recorded_oid) WHERE attnum > cardinality(names)
             UNION SELECT inhrelid FROM unbound JOIN pg_inherits ON inhparent = member)
         DELETE FROM pgfanout.column_names WHERE id IN (
             SELECT id FROM pgfanout.column_names EXCEPT SELECT id FROM latest WHERE table_oid::oid NOT IN (TABLE unbound));
