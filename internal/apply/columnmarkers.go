@@ -43,7 +43,7 @@ func requireNoShiftedColumn(table *ddl.Table, version *schema.Table) error {
 		WithTable(table.Name).WithColumn(column.Name).WithRepairSQL(store.GetUnbindingSQL(table.OID))
 }
 
-// requireNoRepeatedRename refuses to rename a column that an object reads, if an operator may have made that rename directly before a dump.
+// requireNoRepeatedRename refuses to rename a column that an object reads, if an operator may have made that rename in a table that a restore has left unbound.
 // A copy corrects the rows after a repeated rename, but no view.
 func (e columnEditor) requireNoRepeatedRename(change *schema.TableChange, table *ddl.Table) error {
 	if table == nil || len(table.ReorderedOIDs) == 0 {
@@ -57,7 +57,7 @@ func (e columnEditor) requireNoRepeatedRename(change *schema.TableChange, table 
 	for _, oid := range table.ReorderedOIDs {
 		statements = append(statements, store.GetMarkerRemovalSQL(oid, store.MarkerReordered))
 	}
-	return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed it, the subscriber's columns were renamed or replaced directly before its dump, "+
+	return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed it, the subscriber's columns were renamed or replaced around its dump and restore, "+
 		"and these objects read it: %s; undo the renames that the subscription has yet to apply, and then run: %s", strings.Join(readers, ", "), strings.Join(statements, "; ")).
 		WithTable(table.Name).WithColumn(name)
 }

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -26,15 +27,23 @@ func (b *tableBinder) checkResyncedColumns() error {
 	tables, err := b.store.ListReceivedColumns(b.sessionContext, sources...)
 	for index := 0; err == nil && index < len(tables); index++ {
 		received, change := tables[index], b.copied[tables[index].TableName]
-		editor := columnEditor{b.selectChanges(change)}
-		if err = editor.checkMissedRenames(change, received); err == nil {
-			err = editor.checkOwnColumns(change, received)
-		}
-		if err == nil {
-			err = editor.checkUnprovenColumns(change, received)
-		}
+		err = columnEditor{b.selectChanges(change)}.checkResyncedTable(change, received)
 	}
 	return err
+}
+
+func (e columnEditor) checkResyncedTable(change *schema.TableChange, received store.ReceivedColumns) error {
+	if err := e.checkMissedRenames(change, received); err != nil {
+		return err
+	}
+	// The confirmation of an unproven column deletes the records, so the check of the other columns precedes that stop.
+	err := e.checkUnprovenColumns(change, received)
+	if refusal, isRefusal := errors.AsType[*failure.Error](err); isRefusal {
+		received.ReceivedNames = append(received.ReceivedNames, refusal.Column)
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(e.checkOwnColumns(change, received), err)
 }
 
 // requireNoOverwrittenColumn is checkOwnColumns for a table that returns to the slice.

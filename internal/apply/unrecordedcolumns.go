@@ -96,22 +96,37 @@ func matchColumnNames(table store.UnrecordedTable, source *schema.Table) store.C
 // recordUnrecordedColumns precedes all DDL of a message. It records the tables that recordBaselineColumns has omitted.
 // The records commit at once, so that they also describe the result of repair SQL.
 func (e columnEditor) recordUnrecordedColumns() error {
-	err := e.readCatalog()
 	for _, change := range e.changes {
-		if err != nil || change.Before == nil || change.After == nil {
+		if change.Before == nil || change.After == nil {
 			continue
 		}
-		table := e.catalog.Tables[change.Before.Table.Name]
-		if err = cmp.Or(requireNoShiftedColumn(table, change.Before.Table), e.requireNoRepeatedRename(change, table)); err != nil {
+		if err := e.recordTableColumns(change); err != nil {
 			return err
 		}
-		if numbers := table.ListUnrecordedColumns(change, e.mode != config.SchemaChangesNone); len(numbers) > 0 {
-			err = typeEditor(e).commitSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers))
-		} else if table.Follows(change.GetTableOID()) {
-			err = e.requireUnambiguousRenames(change, table)
-		}
 	}
-	return err
+	return nil
+}
+
+func (e columnEditor) recordTableColumns(change *schema.TableChange) error {
+	if err := e.readCatalog(); err != nil {
+		return err
+	}
+	name := change.Before.Table.Name
+	table := e.catalog.Tables[name]
+	if err := requireNoShiftedColumn(table, change.Before.Table); err != nil {
+		return err
+	}
+	if numbers := table.ListUnrecordedColumns(change, e.mode != config.SchemaChangesNone); len(numbers) > 0 {
+		if err := typeEditor(e).commitSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers)); err != nil {
+			return err
+		}
+		tables, err := e.readTables(name) // that statement can add a marker
+		return cmp.Or(err, e.requireNoRepeatedRename(change, tables[name]))
+	}
+	if err := e.requireNoRepeatedRename(change, table); err != nil || !table.Follows(change.GetTableOID()) {
+		return err
+	}
+	return e.requireUnambiguousRenames(change, table)
 }
 
 // requireUnambiguousRenames requests a copy if an operator may have renamed the columns before recordColumns matched their names.

@@ -37,6 +37,8 @@ This replaced `requireNoRestoredExchange`, `requireNoRestoredRename`, `hasPredec
 - The first version recorded the names only in the monitor, with a pause of 50 times the query's duration. Two tests that kill the applier after `ADD COLUMN` lost their records. An entry now inserts the names in its own transaction,
   and the monitor only follows local DDL.
 - With the check for subscriber-only columns first, a shifted record of 0.3.0 made a replicated column look like one, and the repair SQL would have renamed it. The check of the records now comes first.
+- The translation took 7.6 s for 3,000 tables, because a correlated subquery scanned all records for each. With joins it took 0.4 s (one run each, on a busy machine).
+- A dump of 0.4.0 has no names, so an exchange on both servers was still repeated below a view. The order of its unbound attnums survives a restore, and now yields the same stop as an outdated row of names.
 - A label's stop in the stream had no repair SQL, because the columns of the changed table itself counted as other users of the type.
 
 ## What cannot be proved

@@ -15,7 +15,7 @@ type ColumnMarker int16
 const (
 	// MarkerUnverified is for the records of release 0.3.0 or earlier, which did not notice every restore.
 	MarkerUnverified ColumnMarker = -9
-	// MarkerReordered is for a restored table whose column names had another order in the dump than in their last record.
+	// MarkerReordered is for a restored table whose column names have another order than its records had.
 	MarkerReordered ColumnMarker = -10
 )
 

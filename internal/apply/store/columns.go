@@ -52,18 +52,24 @@ func (s *Store) ReadTableRecord(ctx context.Context, table pg.OID) (TableRecord,
 	return records[table], err
 }
 
-// GetColumnNumbersSQL returns the statement that records numbers.
+// GetColumnNumbersSQL returns the statement that records numbers. It adds MarkerReordered if they replace unbound records in another
+// order, which a restore explains only for an inheritance child.
 func (id ID) GetColumnNumbersSQL(table, publisherTable pg.OID, numbers ColumnNumbers) string {
 	var pairs []string
 	for publisherNumber, number := range numbers {
 		pairs = append(pairs, fmt.Sprintf("{%d,%d}", publisherNumber, number))
 	}
 	return fmt.Sprintf(`WITH marks AS (DELETE FROM pgfanout.replicated_columns WHERE subscription_id = %d AND table_oid = %d::oid AND publisher_attnum < 0
-			AND -publisher_attnum = ANY (('{%[4]s}'::int2[])[:][1:1]))
-		INSERT INTO pgfanout.replicated_columns SELECT %[1]d, %d::oid, %[2]d, %d, pairs[i][1], pairs[i][2]
-		FROM CAST('{%s}' AS int2[]) pairs, pg_catalog.generate_subscripts(pairs, 1) i
+			AND -publisher_attnum = ANY (('{%[4]s}'::int2[])[:][1:1])),
+		reordering AS (INSERT INTO pgfanout.former_columns (table_oid, attnum, source_attnum, source_oid) SELECT %[2]d, 0, %[5]d, 0
+			FROM pgfanout.replicated_columns, CAST('{%[4]s}' AS int2[]) pairs, pg_catalog.generate_subscripts(pairs, 1) i
+			WHERE subscription_id = %[1]d AND table_oid = %[2]d::oid AND publisher_oid = %[3]d AND recorded_oid = 0 AND publisher_attnum = pairs[i][1]
+			HAVING pg_catalog.array_agg(i ORDER BY attnum) <> pg_catalog.array_agg(i ORDER BY pairs[i][2])
+				AND (SELECT relispartition OR NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid = c.oid) FROM pg_catalog.pg_class c WHERE oid = %[2]d))
+		INSERT INTO pgfanout.replicated_columns SELECT %[1]d, %[2]d::oid, %[2]d, %[3]d, pairs[i][1], pairs[i][2]
+		FROM CAST('{%[4]s}' AS int2[]) pairs, pg_catalog.generate_subscripts(pairs, 1) i
 		ON CONFLICT ON CONSTRAINT replicated_columns_pkey DO UPDATE SET recorded_oid = excluded.recorded_oid, attnum = excluded.attnum`,
-		id, table, publisherTable, strings.Join(pairs, ","))
+		id, table, publisherTable, strings.Join(pairs, ","), MarkerReordered)
 }
 
 // GetColumnResetSQL returns the statement with which an operator accepts the current columns of a table.

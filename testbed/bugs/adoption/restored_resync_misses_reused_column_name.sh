@@ -2,6 +2,7 @@
 # Promise: D4 (DDL that changes the meaning of local objects stops), D1 (renames follow).
 # Trigger: a subscriber is restored from a dump and resynced. In the skipped range, the publisher has renamed a column and added another under its name.
 #   VARIANT=renamed gives that name to an existing column instead. CONTROL=1 omits the restore.
+#   With VARIANT=old_dump, release 0.4.0 runs until the dump.
 # Effect: a view of the subscriber permanently reads another column than the publisher's same view, and `wait` and `verify` succeed.
 # Cause: requireNoRestoredRename (internal/apply/occupiednames.go) suspects only the columns whose names are no longer published, and
 #   checkRestoredOrder (internal/apply/missedrenames.go) only a permutation of names.
@@ -9,8 +10,11 @@
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, price int, new_price int)" "CREATE VIEW prices AS SELECT price FROM item"
 query_publisher "INSERT INTO item VALUES (1, 10, 20)" "CREATE PUBLICATION p FOR TABLE item"
+current_binary=$PGFANOUT
+[[ ${VARIANT:-} != old_dump ]] || PGFANOUT=${PGFANOUT_0_4_0:?}
 start_replication
 stop_applier
+[ "$PGFANOUT" = "$current_binary" ] || { stop_relay; PGFANOUT=$current_binary; start_relay; }
 is_control || restore_subscriber
 reuse_sql="ALTER TABLE item ADD price int DEFAULT 20"; [ "${VARIANT:-}" != renamed ] || reuse_sql="ALTER TABLE item RENAME new_price TO price"
 query_publisher "ALTER TABLE item RENAME price TO former_price" "$reuse_sql"
