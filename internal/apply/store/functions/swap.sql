@@ -79,8 +79,11 @@ DECLARE
     is_used boolean;
     has_rows boolean;
 BEGIN
-    EXECUTE format('SELECT EXISTS (SELECT FROM %s)', old_table) INTO has_rows;
-    IF has_rows OR NOT pgfanout.is_swappable(old_table) OR pgfanout.describe_table(old_table) <> pgfanout.describe_table(staging_table) THEN
+    -- Planning the query would call the function of an index or statistics object that the owner has added.
+    IF pgfanout.is_swappable(old_table) AND pgfanout.describe_table(old_table) = pgfanout.describe_table(staging_table) THEN
+        EXECUTE format('SELECT EXISTS (SELECT FROM %s)', old_table) INTO has_rows;
+    END IF;
+    IF has_rows IS NOT FALSE THEN
         RAISE EXCEPTION 'table % has changed during its copy', old_table;
     END IF;
     -- If the old index was altered instead of dropped, renaming its counterpart fails.

@@ -54,3 +54,4 @@ INSERT INTO pgfanout.leaf_files SELECT subscription_id, table_oid, recorded_oid,
     pg_catalog.pg_current_xact_id()::text::bigint - (pg_catalog.age(record_xid)::bigint & 4294967295), has_rows, layout
 FROM moved WHERE is_truncated OR leaf_oid NOT IN (SELECT relation FROM pg_catalog.pg_locks WHERE pid IS NULL AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
     AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()));
+DELETE FROM pgfanout.unlogged_markers WHERE event LIKE 'filled %';
