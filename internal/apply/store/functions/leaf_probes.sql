@@ -39,14 +39,23 @@ $$;
 -- Whether a leaf provably has a row whose xmin has an age above min_age, or NULL if it is locked. It reads the first rows and the last
 -- blocks. The age of a frozen row can have wrapped around.
 DROP FUNCTION IF EXISTS pgfanout.has_earlier_rows(regclass, regclass);
-CREATE OR REPLACE FUNCTION pgfanout.has_older_rows(root regclass, leaf regclass, min_age integer) RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+CREATE OR REPLACE FUNCTION pgfanout.has_older_rows(root regclass, leaf regclass, min_age integer) RETURNS boolean LANGUAGE plpgsql
+SET lock_timeout = '1ms' SET enable_seqscan = off AS $$
 DECLARE
     condition constant text := format('pg_catalog.age(xmin) NOT BETWEEN -100000000 AND %s', min_age);
     block_count bigint;
+    is_found boolean;
 BEGIN
     block_count := pg_relation_size(leaf) / current_setting('block_size')::int;
-    -- has_partition_rows is true for every condition if the role may not read the leaf.
-    IF block_count = 0 OR min_age IS NULL OR pgfanout.has_partition_rows(root, leaf, 'false') THEN RETURN false; END IF;
+    IF block_count = 0 OR min_age IS NULL THEN RETURN false; END IF;
+    BEGIN -- this cheaper query nearly always suffices
+        is_found := pgfanout.query_as_owner(leaf, format('SELECT pg_catalog.count(*) WHERE EXISTS (SELECT FROM ONLY %s WHERE ctid < ''(8,0)'' AND %s)', leaf, condition)) > 0;
+        RAISE EXCEPTION 'release the lock on the table';
+    EXCEPTION WHEN raise_exception OR insufficient_privilege THEN
+        IF is_found THEN RETURN true; END IF;
+    END;
+    -- has_partition_rows can read through the root, and is true for every condition if the role may not do that either.
+    IF pgfanout.has_partition_rows(root, leaf, 'false') THEN RETURN false; END IF;
     RETURN pgfanout.has_partition_rows(root, leaf, condition, 10000)
         OR pgfanout.has_partition_rows(root, leaf, format('ctid > ''(%s,0)'' AND %s', greatest(block_count - 32, 0), condition));
 EXCEPTION

@@ -99,8 +99,9 @@ BEGIN
         leaves AS MATERIALIZED (SELECT t.*, coalesce(a.leaf_oid, t.table_oid) AS leaf_oid, a.leaf_name, coalesce(a.file_node, 0) AS file_node,
                 CASE WHEN written_count > 0 AND a.file_node <> 0 THEN pgfanout.has_restored_rows(t.table_oid, a.leaf_oid) END AS has_rows
             FROM tables t LEFT JOIN LATERAL (SELECT * FROM pgfanout.list_leaf_files(ARRAY[t.table_oid::oid]) OFFSET 0) a ON true)
-    INSERT INTO pgfanout.leaf_files (subscription_id, table_oid, recorded_oid, namespace_name, table_name, leaf_oid, leaf_name, file_node, is_written, state)
-    SELECT own_id, table_oid, table_oid, namespace_name, table_name, leaf_oid, leaf_name, file_node, pgfanout.has_blocks(leaf_oid) IS NOT FALSE,
+    INSERT INTO pgfanout.leaf_files (subscription_id, table_oid, recorded_oid, namespace_name, table_name, leaf_oid, leaf_name, file_node, is_written, has_rows, layout, state)
+    SELECT own_id, table_oid, table_oid, namespace_name, table_name, leaf_oid, leaf_name, file_node, has_rows IS TRUE OR pgfanout.has_blocks(leaf_oid) IS NOT FALSE,
+        nullif(has_rows, false), pgfanout.describe_layout(leaf_oid),
         CASE WHEN leaf_oid <> table_oid THEN 'intact' WHEN state IS NOT NULL THEN state
             WHEN count(*) FILTER (WHERE has_rows) OVER (PARTITION BY table_oid) < written_count THEN 'unproven' ELSE 'intact' END
     FROM leaves ON CONFLICT DO NOTHING;
