@@ -20,6 +20,9 @@ After a restore, which changes all OIDs and XIDs, a table needs as many leaves w
 A table that had rows, and whose `reltuples` is -1 under an unchanged layout, still awaits an operator, who may have intended the `TRUNCATE`. That sign and the sampled `has_rows` are no proofs.
 They only choose between two safe outcomes.
 
+With 3,000 tables and 1,000 partitions, a check without changes took 50 to 75 ms instead of 105 to 115, the first after `VACUUM FULL` 2.3 s instead of 4.9, and the first after a restore 1.3 s instead of 1.7.
+Those are single runs on a busy machine, and only a hint. A first version, which read every leaf through `has_partition_rows`, took 6.1 and 4.3 s.
+
 ## Options
 
 | Option | Result |

@@ -39,7 +39,8 @@ const FormatVersion = 5
 var schemaFiles embed.FS
 
 var subscriberSchema = migration.Schema{
-	Files: schemaFiles, HistoryTable: "subscriber_migrations", InitialTable: "subscriptions", FormerFunctions: []string{"claim_key"},
+	Files: schemaFiles, HistoryTable: "subscriber_migrations", InitialTable: "subscriptions",
+	FormerFunctions:    []string{"claim_key", "check_table_files", "mark_filled_leaves", "count_maintenance", "list_table_files", "has_truncation_files"},
 	OptionalMigrations: []string{"005_publisher_index.sql"},
 	LockSQL:            fmt.Sprintf("SELECT pg_catalog.pg_advisory_xact_lock(%d)", int64(installLockKey)),
 }
