@@ -22,7 +22,7 @@ All figures are from one run each, on a machine with a load of 30 to 100 on 32 c
 | 687 runs of scripts | 3,450, in 7,000 s of job time | 0.5 |
 
 The total is 7.5 minutes of 32 cores, not the five that the samples suggested. A third of it is system time.
-With 22 cores for the Go tests and 16 jobs on 10 cores for the scripts, each group should need about 8 minutes, after about 2 for the builds. That is a calculation; the last lines of each run have the actual durations.
+With 22 cores for the Go tests and 16 jobs on 10 cores for the scripts, each group should need 8 to 9 minutes, after about 2 for the builds. That is a calculation; the last lines of each run have the actual durations.
 
 ## Changes
 
@@ -36,7 +36,7 @@ With 22 cores for the Go tests and 16 jobs on 10 cores for the scripts, each gro
 | `Topology.GetStatus` polls with a build without the race detector, which starts in 9 ms instead of 40. | 84 CPU seconds instead of 99 for 22 scenarios. We had expected half. The poll never read the report of a race. |
 | `go test` omits packages without tests. | `cmd/pgfanout` no longer compiles everything with its profile and the race detector. |
 | Each script has its own session. | Linux's autogroups had given the daemons of all scripts together the share of one PostgreSQL backend. Not measured. |
-| The four slowest scripts start first. | A run had ended with a script of 127 s alone. |
+| The slowest scripts start first. | A run had ended with a script of 127 s alone. |
 
 ## The semaphore
 
@@ -56,6 +56,8 @@ They now run first, alone on the cores of the Go tests, which costs about a minu
 
 A common pool of permits for scripts and Go tests needs weights, because a script uses half the CPU time of a test. Separate cores need none, and protect the scripts that are limited by CPU time:
 `transcoded_row_exceeds_applier_memory:non_ascii` needs over 20 CPU seconds in one thread within a timeout of 60 s, and failed its setup at a load of 120.
+The relay of `wide_unpublished_tables_exceed_relay_memory` needed 129 CPU seconds in several threads for a step with a timeout of 80 s, which it exceeded in three of five runs at loads of 30 to 120. In the last of them,
+the relay's threads waited for a core three times as long as they ran. These scripts therefore run before the others, with half the jobs. That adds about a minute, and has not been tried on idle cores.
 
 The limit of `go test` for a whole package stays at 45 minutes from eight cores on. Below that it grows, because `testbed/compat` alone needs 43 minutes of two cores.
 
