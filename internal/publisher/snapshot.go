@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -108,6 +109,34 @@ type Scan struct {
 	Table         *schema.Table
 	IsPartitioned bool
 	LeafOIDs      []pg.OID // the tables that store the selected rows
+	// isIndivisible reports that the role may not read ctid and tableoid. The scan then has one block, which stands for all.
+	isIndivisible bool
+}
+
+// ChooseAccess adapts the scan of an ordinary table to the privileges of conn's role. It returns a condition that
+// keeps a query from selecting the rows of another table that has taken the name.
+func (s *Scan) ChooseAccess(ctx context.Context, conn *pgx.Conn) (condition string, err error) {
+	missing, err := ListUnreadableSystemColumns(ctx, conn, s.Table.OID)
+	s.isIndivisible = slices.Contains(missing, "ctid") || slices.Contains(missing, "tableoid")
+	if s.isIndivisible {
+		return fmt.Sprintf("%s::pg_catalog.regclass = '%d'", pg.QuoteLiteral(s.Table.Name.Quote()), s.Table.OID), err
+	}
+	return fmt.Sprintf("tableoid = '%d'", s.Table.OID), err
+}
+
+// FormatBlockCondition selects the rows of the blocks from firstBlock up to but excluding endBlock.
+func (s *Scan) FormatBlockCondition(firstBlock, endBlock int64) string {
+	if s.isIndivisible {
+		return strconv.FormatBool(firstBlock == 0 && endBlock > 0)
+	}
+	return fmt.Sprintf("ctid >= '(%d,0)' AND ctid < '(%d,0)'", firstBlock, endBlock)
+}
+
+// ListUnreadableSystemColumns returns those of ctid, tableoid and xmin that the role may not read, although it may read another column of the table.
+func ListUnreadableSystemColumns(ctx context.Context, conn *pgx.Conn, table pg.OID) (names []string, err error) {
+	err = conn.QueryRow(ctx, `SELECT ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = $1 AND attnum < 0 AND attname IN ('ctid', 'tableoid', 'xmin')
+		AND NOT has_column_privilege(attrelid, attnum, 'SELECT') AND has_any_column_privilege(attrelid, 'SELECT') ORDER BY attname)`, table).Scan(&names)
+	return names, err
 }
 
 // BeginAtSnapshot starts a transaction with an exported snapshot. It is not READ ONLY, for the sake of Confinement.
@@ -122,17 +151,34 @@ func BeginAtSnapshot(ctx context.Context, conn *pgx.Conn, name string) error {
 // ImportSnapshot calls BeginAtSnapshot, and locks the scan's tables. Unless the scan is partitioned, its
 // columns may have new names.
 func ImportSnapshot(ctx context.Context, conn *pgx.Conn, name string, scan Scan) error {
+	if err := BeginAtSnapshot(ctx, conn, name); err != nil {
+		return err
+	}
+	if err := lockScan(ctx, conn, scan); err != nil {
+		return err
+	}
+	return requireUnchanged(ctx, conn, scan, !scan.IsPartitioned)
+}
+
+// lockScan takes ACCESS SHARE locks without planning a query. LOCK TABLE needs a privilege on the whole table. Without that,
+// parsing a query locks the table, and pg_partition_tree its partitions.
+func lockScan(ctx context.Context, conn *pgx.Conn, scan Scan) error {
 	relation := scan.Table.Name.Quote()
 	if !scan.IsPartitioned {
 		relation = "ONLY " + relation
 	}
-	if err := BeginAtSnapshot(ctx, conn, name); err != nil {
+	var mayLock bool
+	if err := conn.QueryRow(ctx, "SELECT has_table_privilege($1::oid, 'SELECT') IS NOT FALSE", scan.Table.OID).Scan(&mayLock); err != nil {
 		return err
 	}
-	if err := conn.PgConn().Exec(ctx, "LOCK TABLE "+relation+" IN ACCESS SHARE MODE").Close(); err != nil {
-		return err
+	if mayLock {
+		return conn.PgConn().Exec(ctx, "LOCK TABLE "+relation+" IN ACCESS SHARE MODE").Close()
 	}
-	return requireUnchanged(ctx, conn, scan, !scan.IsPartitioned)
+	_, err := conn.PgConn().Prepare(ctx, "", "SELECT FROM "+relation, nil)
+	if err == nil && scan.IsPartitioned {
+		_, err = conn.Exec(ctx, "SELECT FROM pg_partition_tree($1::oid)", scan.Table.OID)
+	}
+	return err
 }
 
 // requireUnchanged returns ErrRewritten if the snapshot's catalog rows for the scan differ from the current ones,
@@ -188,6 +234,9 @@ func ReadStorage(ctx context.Context, conn *pgx.Conn, scan Scan) (storage Storag
 		FROM pg_class WHERE oid = ANY ($1)`, scan.LeafOIDs).Scan(&storage.FileID, &storage.BlockCount, &storage.Size)
 	if err != nil {
 		return storage, err
+	}
+	if scan.isIndivisible { // another FileID invalidates the ranges that were staged with other privileges
+		storage.FileID, storage.BlockCount = ^storage.FileID, min(storage.BlockCount, 1)
 	}
 	return storage, requireUnchanged(ctx, conn, scan, false)
 }

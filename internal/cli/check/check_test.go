@@ -57,14 +57,14 @@ func TestUnsupportedFilterObjectsAreNamed(t *testing.T) {
 	}
 }
 
-func TestColumnPrivilegesDoNotSufficeForACopy(t *testing.T) {
+func TestCopyNeedsPrivilegesOnPublishedColumns(t *testing.T) {
 	server := pgserver.StartForTest(t, pgserver.Options{})
 	conn := server.ConnectForTest(t, "postgres")
 	pgserver.MustExec(t, conn, `CREATE TABLE payment (id int PRIMARY KEY, card text); CREATE PUBLICATION slice FOR TABLE payment (id);
 		CREATE ROLE relay LOGIN REPLICATION; CREATE SCHEMA pgfanout AUTHORIZATION relay`)
 	cfg := &config.Config{Publisher: config.Publisher{DSN: server.GetDSN("postgres") + " user=relay"}}
 	options := Options{Subscriptions: []*config.Subscription{{Publications: []string{"slice"}}}}
-	for index, grant := range []string{"GRANT SELECT (id) ON payment TO relay", "GRANT SELECT ON payment TO relay"} {
+	for index, grant := range []string{"GRANT SELECT (ctid) ON payment TO relay", "GRANT SELECT (id) ON payment TO relay"} {
 		pgserver.MustExec(t, conn, grant)
 		if actual := fmt.Sprint(Run(t.Context(), cfg, options)); strings.Contains(actual, "cannot copy table") != (index == 0) {
 			t.Errorf("after %s: unexpected findings %s", grant, actual)

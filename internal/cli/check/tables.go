@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -64,16 +65,12 @@ func (c *checker) checkStoredRows(ctx context.Context, target *publication.Table
 }
 
 func (c *checker) checkReadAccess(ctx context.Context, target *publication.Table) error {
+	if canCopy, err := c.checkSystemColumns(ctx, target); !canCopy {
+		return err
+	}
 	query, err := target.BuildQuery(ctx, c.publisher.Conn)
 	if err == nil {
 		_, err = publisher.EstimateQueryRows(ctx, c.publisher.Conn, target.Table.OID, query)
-	}
-	if err == nil {
-		// A copy locks the table and reads its ctid, which privileges on columns do not permit.
-		err = pgx.BeginFunc(ctx, c.publisher.Conn, func(tx pgx.Tx) error {
-			_, err := tx.Exec(ctx, "LOCK TABLE ONLY "+target.Table.Name.Quote()+" IN ACCESS SHARE MODE")
-			return err
-		})
 	}
 	if err == nil {
 		err = c.checkComparisonGrants(ctx, c.publisher.Conn, "publisher", target.Table.OID)
@@ -87,8 +84,23 @@ func (c *checker) checkReadAccess(ctx context.Context, target *publication.Table
 		return err
 	}
 	c.addEncodedFinding(SeverityError, fmt.Sprintf("the relay cannot copy table %s: %v", target.Table.Name, err),
-		fmt.Sprintf("on the publisher: GRANT pg_read_all_data TO %s; and for a table with row security: ALTER ROLE %[1]s BYPASSRLS;", c.primary.Role))
+		fmt.Sprintf("on the publisher: GRANT pg_read_all_data TO %s; or SELECT on the published and filtered columns; and for a table with row security: ALTER ROLE %[1]s BYPASSRLS;", c.primary.Role))
 	return nil
+}
+
+// checkSystemColumns reports the further grants for a role that has privileges only on some columns of the table.
+func (c *checker) checkSystemColumns(ctx context.Context, target *publication.Table) (canCopy bool, err error) {
+	missing, err := publisher.ListUnreadableSystemColumns(ctx, c.publisher.Conn, target.Table.OID)
+	if len(missing) == 0 {
+		return err == nil, err
+	}
+	fix := fmt.Sprintf("on the publisher: GRANT SELECT (%s) ON %s TO %s;", strings.Join(missing, ", "), target.Table.Name.Quote(), c.primary.Role)
+	if target.IsPartitioned && !slices.Equal(missing, []string{"xmin"}) {
+		c.addEncodedFinding(SeverityError, fmt.Sprintf("the relay cannot copy the partitioned table %s without its system columns", target.Table.Name), fix)
+		return false, nil
+	}
+	c.addEncodedFinding(SeverityWarning, fmt.Sprintf("verify, repair and a parallel copy of table %s need its system columns", target.Table.Name), fix)
+	return true, nil
 }
 
 func (c *checker) checkOmittedPartitions(ctx context.Context, target *publication.Table) error {

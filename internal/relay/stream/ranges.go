@@ -2,7 +2,6 @@ package stream
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
@@ -55,7 +54,7 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange) error {
 	for _, scan := range r.table.scans {
 		if scan.id == blocks.ScanID {
-			return r.readRows(ctx, scan, fmt.Sprintf("ctid >= '(%d,0)' AND ctid < '(%d,0)'", blocks.FirstBlock, blocks.EndBlock), r.output.write)
+			return r.readRows(ctx, scan, scan.FormatBlockCondition(blocks.FirstBlock, blocks.EndBlock), r.output.write)
 		}
 	}
 	return protocol.NewError(protocol.CodeBlocked, "invalid range request: scan_id %d is not in the snapshot's plan", blocks.ScanID)

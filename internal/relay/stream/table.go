@@ -43,9 +43,13 @@ func (t *copiedTable) buildScans(ctx context.Context, conn *pgx.Conn) error {
 	queries, err := t.target.BuildSourceQueries(ctx, conn)
 	for index, query := range queries {
 		source := t.target.Sources[index].Table
+		scan := publisher.Scan{Table: source, LeafOIDs: []pg.OID{source.OID}}
 		// No lock keeps a schema from being renamed between the check of the name and the query.
-		query += fmt.Sprintf(" AND tableoid = '%d'", source.OID)
-		t.scans = append(t.scans, tableScan{Scan: publisher.Scan{Table: source, LeafOIDs: []pg.OID{source.OID}}, query: query})
+		isSameTable, err := scan.ChooseAccess(ctx, conn)
+		if err != nil {
+			return err
+		}
+		t.scans = append(t.scans, tableScan{Scan: scan, query: query + " AND " + isSameTable})
 	}
 	return err
 }
