@@ -170,18 +170,25 @@ func (b *builder) getRowCondition() string {
 	}
 }
 
+// buildSearchSource returns the row source u, joined with the table_oid and tid that buildKeylessLookup finds for each row.
+func (b *builder) buildSearchSource() string {
+	return b.getSource() + " LEFT JOIN LATERAL (" + b.buildKeylessLookup() + ") m(table_oid, tid) ON true"
+}
+
 // getMergeJoin returns the source of a MERGE and its join condition.
 func (b *builder) getMergeJoin() (source, condition string) {
 	switch {
-	case b.needsScan() && !b.shape.isSingleRow:
+	case b.needsScan() && !b.shape.isSingleRow || b.shape.mayScan:
 		condition = "t.ctid = u.tid AND t.tableoid = u.table_oid"
 		if b.shape.kinds&Insert != 0 {
 			condition += fmt.Sprintf(" AND %s <> %d", b.tag, Insert)
 		}
-		return b.buildScanSource(), condition
+		if b.needsScan() {
+			return b.buildScanSource(), condition
+		}
+		return b.buildAdaptiveSource(), condition + b.getPruningConditions()
 	case b.Key == nil:
-		return b.getSource() + " LEFT JOIN LATERAL (" + b.buildKeylessLookup() + ") m(table_oid, tid) ON true",
-			"t.ctid = m.tid AND t.tableoid = m.table_oid" + b.getPruningConditions()
+		return b.buildSearchSource(), "t.ctid = m.tid AND t.tableoid = m.table_oid" + b.getPruningConditions()
 	default:
 		return b.getSource(), b.getRowCondition()
 	}

@@ -10,9 +10,50 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
+const (
+	// minScanRowCount is the number of rows from which a statement chooses between its index and a scan. Fewer
+	// searches cost at most a few scans.
+	minScanRowCount = 16
+	// probeRowCount is the number of rows whose index entries buildAdaptiveSource counts.
+	probeRowCount = 4
+	// minProbeMatchCount is the number of entries for all of them, up to which an index is selective in any table.
+	minProbeMatchCount = 256
+	// scanBytesPerMatch is the part of a table that a scan reads in the time that a search needs for one index entry.
+	scanBytesPerMatch = 64
+)
+
+func (t *Table) matchesAllColumns() bool {
+	return t.Key == nil && t.Source.Identity == schema.IdentityFull
+}
+
 // needsScan reports whether the table is matched by all its columns, and no index can find a row.
 func (t *Table) needsScan() bool {
-	return t.Key == nil && t.Source.Identity == schema.IdentityFull && !slices.ContainsFunc(t.Columns, func(column Column) bool { return column.isIndexed })
+	return t.matchesAllColumns() && !slices.ContainsFunc(t.Columns, func(column Column) bool { return column.isIndexed })
+}
+
+// buildAdaptiveSource is buildScanSource for a table with an index, which may be unselective. Statistics can be missing, and do not tell
+// which values the rows have. So the statement counts the entries of its first rows, and scans only if those of all rows would cost more.
+func (b *builder) buildAdaptiveSource() string {
+	rows, conditions := b.getSource(), []string{"true"}
+	if b.shape.kinds&Insert != 0 {
+		rows += fmt.Sprintf(" WHERE %s <> %d", b.tag, Insert)
+	}
+	for _, index := range b.matchColumns {
+		if column := &b.Columns[index]; strings.ContainsRune(b.shape.nullMatches, rune(index)) {
+			conditions = append(conditions, "t."+column.name+" IS NULL")
+		} else if column.isSearchable() {
+			conditions = append(conditions, column.compareEqual(b.oldValues[index]))
+		}
+	}
+	matches := fmt.Sprintf("SELECT FROM (SELECT * FROM %s LIMIT %d) u, LATERAL (SELECT FROM %s t WHERE %s OFFSET 0) m", rows, probeRowCount, b.name, strings.Join(conditions, " AND "))
+	size := "pg_catalog.pg_relation_size(" + pg.QuoteLiteral(b.shape.partition.name) + ")"
+	if !b.shape.partition.isLeaf {
+		size = "(SELECT pg_catalog.sum(pg_catalog.pg_relation_size(relid)) FROM pg_catalog.pg_partition_tree(" + pg.QuoteLiteral(b.shape.partition.name) + "))"
+	}
+	return fmt.Sprintf(`(WITH pgfanout_choice AS MATERIALIZED (SELECT CASE WHEN EXISTS (%[1]s OFFSET %[2]d)
+			THEN EXISTS (%[1]s OFFSET (SELECT %[3]s * %[4]d / %[5]d / pg_catalog.count(*) FROM %[6]s)) ELSE false END)
+		SELECT * FROM %[7]s WHERE (TABLE pgfanout_choice) UNION ALL SELECT * FROM %[8]s WHERE NOT (TABLE pgfanout_choice)) u`,
+		matches, minProbeMatchCount, size, probeRowCount, scanBytesPerMatch, rows, b.buildScanSource(), b.buildSearchSource())
 }
 
 func (c *Column) isHashable() bool {

@@ -26,6 +26,7 @@ type shape struct {
 	mayMatchOwnRow      bool // see Operation
 	keepsDeferrableKeys bool // see Operation
 	isSubscripted       bool // reads the arrays by subscript instead of unnest
+	mayScan             bool // see buildAdaptiveSource
 	hasGuard            bool // see guard.go
 	sizeClass           uint8
 	nullMatches         string // a rune for each match column that isSearchable and NULL; only without Key

@@ -268,6 +268,7 @@ func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error
 	if s.hasGuard = !w.omitsGuards && t.canContainGuard(&s); !s.hasGuard {
 		w.deferGuard(t)
 	}
+	s.mayScan = s.kinds != Insert && t.matchesAllColumns() && !t.IsHypertable() && len(operations) >= minScanRowCount
 	w.resetInputs(t, &s)
 	for index := range operations {
 		preloadTuples(operations, index)
