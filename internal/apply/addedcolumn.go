@@ -84,7 +84,7 @@ func (e schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, erro
 		}
 		if err == nil && !hasValue && table.MayBePublished { // the UPDATE may need a replica identity
 			hasValue = true
-			err = e.executeWrite(table, "UPDATE "+table.GetSQLName()+" SET "+pg.QuoteIdentifier(added.Name)+" = "+pg.QuoteLiteral(*text))
+			err = e.executeWrite(table, "UPDATE "+table.GetSQLName()+" SET "+pg.QuoteIdentifier(added.Name)+" = "+pg.QuoteLiteral(*text)+" WHERE true")
 		}
 		changed.addedColumns = append(changed.addedColumns, added.Number)
 	} else {

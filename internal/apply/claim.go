@@ -201,7 +201,7 @@ func (e tableClaimer) emptyTable(change *schema.TableChange, table *ddl.Table) e
 	case isSameTable && table.HasLocalValues(change):
 		return e.requestCopy(change, "it was detached, and its rows have subscriber-only columns")
 	}
-	return e.executeWrite(table, "DELETE FROM "+table.GetSQLName())
+	return e.executeWrite(table, "DELETE FROM "+table.GetSQLName()+" WHERE true")
 }
 
 // readOwnerships returns the records of those descendants that are not local.

@@ -88,7 +88,7 @@ func (e columnEditor) emptyBeforeCopy(change *schema.TableChange) error {
 		}
 		return newTriggerError(change, table, "it awaits a copy, and has a new type or key")
 	}
-	return e.executeWrite(table, "DELETE FROM "+table.GetSQLName())
+	return e.executeWrite(table, "DELETE FROM "+table.GetSQLName()+" WHERE true")
 }
 
 func (e columnEditor) convertRemainingColumns(change *schema.TableChange) error {

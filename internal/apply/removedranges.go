@@ -51,7 +51,7 @@ func (w *entryWriter) addRangeRemedy(statement plan.Statement, err error) error 
 	if !violatesBound {
 		// Neither a trigger nor a foreign key may observe the move.
 		effect, repairSQL = "detaches it and moves its rows there", "DO "+pg.QuoteLiteral(fmt.Sprintf("BEGIN %s; PERFORM pgfanout.accept_table(%d::oid); IF EXISTS (TABLE %s) THEN "+
-			"SET LOCAL session_replication_role = replica; WITH moved AS (DELETE FROM %[3]s RETURNING %s) INSERT INTO %s (%[4]s) OVERRIDING SYSTEM VALUE TABLE moved; END IF; END",
+			"SET LOCAL session_replication_role = replica; WITH moved AS (DELETE FROM %[3]s WHERE true RETURNING %s) INSERT INTO %s (%[4]s) OVERRIDING SYSTEM VALUE TABLE moved; END IF; END",
 			removed.DetachSQL, table.OID, removed.NameSQL, removed.ColumnsSQL, table.Source.Name.Quote()))
 	}
 	return failure.New(failure.CodeConflict, "%s (SQLSTATE %s); the row is in the range of %s, which the publisher has given to its default partition; the repair SQL %s",

@@ -42,7 +42,10 @@ var subscriberSchema = migration.Schema{
 	Files: schemaFiles, HistoryTable: "subscriber_migrations", InitialTable: "subscriptions",
 	FormerFunctions:    []string{"claim_key", "check_table_files", "mark_filled_leaves", "count_maintenance", "list_table_files", "has_truncation_files"},
 	OptionalMigrations: []string{"005_publisher_index.sql"},
-	LockSQL:            fmt.Sprintf("SELECT pg_catalog.pg_advisory_xact_lock(%d)", int64(installLockKey)),
+	UnqualifiedStatements: []string{
+		"UPDATE pgfanout.adopted_transactions SET recorded_xid = pg_catalog.pg_current_xact_id()::xid", "UPDATE pgfanout.copy_tables SET snapshot_id = 0",
+	},
+	LockSQL: fmt.Sprintf("SELECT pg_catalog.pg_advisory_xact_lock(%d)", int64(installLockKey)),
 }
 
 // ID identifies a subscription within one subscriber database.

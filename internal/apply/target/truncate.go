@@ -29,7 +29,7 @@ EXCEPTION WHEN feature_not_supported THEN BEGIN
 		WHERE oid = ANY (members || ARRAY(SELECT pg_partition_ancestors(unnest(members))::oid))
 			AND members @> ARRAY(SELECT relid::oid FROM pg_partition_tree(oid) WHERE isleaf);
 	SELECT string_agg(format(CASE WHEN relowner = owner_oid AND is_referenced THEN confinement ELSE '%%s' END,
-			CASE WHEN is_referenced THEN 'DELETE FROM' ELSE 'TRUNCATE' END || ' ONLY ' || oid::regclass), '; ') INTO with_deletes
+			format(CASE WHEN is_referenced THEN 'DELETE FROM ONLY %%s WHERE true' ELSE 'TRUNCATE ONLY %%s' END, oid::regclass)), '; ') INTO with_deletes
 		FROM unnest(members, ARRAY[%[4]s], '{%[5]s}'::oid[]) listed (member, confinement, owner_oid) JOIN pg_class ON oid = member,
 			LATERAL (SELECT member IN (SELECT confrelid FROM pg_constraint)) constraints (is_referenced) WHERE relkind = 'r' OR is_referenced;
 	referencing_tables := ARRAY(SELECT conrelid FROM pg_constraint WHERE confrelid = ANY (members));
@@ -84,7 +84,7 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 	names = slices.Compact(names)
 	if canDelete {
 		for _, name := range names {
-			w.Conn.Queue("DELETE FROM " + name)
+			w.Conn.Queue("DELETE FROM " + name + " WHERE true")
 		}
 		w.Conn.Queue("SELECT pgfanout.require_no_referencing_rows('{" + joinMemberOIDs(truncation.Tables) + "}')")
 		return

@@ -39,6 +39,9 @@ type Schema struct {
 	// OptionalMigrations has the files that only add an index to a table that a prepared transaction can lock. While one
 	// does, they remain pending.
 	OptionalMigrations []string
+	// UnqualifiedStatements has the statements of released migrations that lack the WHERE clause which the extension
+	// safeupdate requires, without their semicolons. They get one when they run.
+	UnqualifiedStatements []string
 	// FormerFunctions has the unqualified names of the functions that only earlier releases create.
 	FormerFunctions []string
 	// LockSQL takes the transaction-level advisory lock that serializes migrations.
@@ -139,6 +142,9 @@ func transferNewObjects(ctx context.Context, conn *pgx.Conn, existingOIDs []uint
 }
 
 func (s *Schema) applyStep(ctx context.Context, conn *pgx.Conn, next step) error {
+	for _, statement := range s.UnqualifiedStatements {
+		next.sql = strings.ReplaceAll(next.sql, statement+";", statement+" WHERE true;")
+	}
 	_, err := conn.Exec(ctx, next.sql)
 	digest := ""
 	if err == nil && next.name == functionsName {

@@ -81,7 +81,7 @@ BEGIN
     END LOOP;
     FOR occupant IN SELECT table_oid, name::regclass AS successor FROM unnest(moved_tables, moved_names) moved (table_oid, name) LOOP
         columns := (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = occupant.table_oid AND attnum > 0 AND NOT attisdropped);
-        EXECUTE format('DELETE FROM %s; INSERT INTO %1$s (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %s', occupant.successor, columns, occupant.table_oid);
+        EXECUTE format('DELETE FROM %s WHERE true; INSERT INTO %1$s (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %s', occupant.successor, columns, occupant.table_oid);
         DELETE FROM pgfanout.replicated_columns WHERE table_oid = occupant.table_oid;
         FOREACH records IN ARRAY '{pgfanout.replicated_tables, pgfanout.partially_published_tables, pgfanout.owned_objects}'::regclass[] LOOP
             EXECUTE format('UPDATE %s SET table_oid = $1 WHERE table_oid = $2', records) USING occupant.successor, occupant.table_oid;
