@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -24,6 +25,7 @@ type tableBinder struct {
 	expectedNames map[pg.OID]schema.TableName
 	isExpected    map[schema.TableName]bool // the values of expectedNames
 	isResync      bool                      // the copy has all tables, and an earlier one may have had others
+	readLinks     func(context.Context) ([]schema.TableChange, error)
 }
 
 // runBinder calls step in the transaction of the Copy entry.
@@ -31,7 +33,7 @@ func (w *entryWriter) runBinder(step func(*tableBinder) error) error {
 	return w.queryTransaction(func() error {
 		b := &tableBinder{
 			ddlRunner: newDDLRunner(w), copied: map[schema.TableName]*schema.TableChange{}, expectedNames: map[pg.OID]schema.TableName{},
-			isExpected: map[schema.TableName]bool{}, isResync: w.copy.settings.Generation == 0 && w.store.MayReplaceRows,
+			isExpected: map[schema.TableName]bool{}, isResync: w.copy.settings.Generation == 0 && w.store.MayReplaceRows, readLinks: w.readEntryLinks,
 		}
 		addExpected := func(change *schema.TableChange) {
 			b.expectedNames[change.GetTableOID()] = change.After.Table.Name
@@ -262,23 +264,27 @@ func (b *tableBinder) removeFormerLink(child *store.BoundTable, parent *schema.T
 	return b.separateTables((&ddl.Table{Name: child.TableName, Ancestors: []string{parentName.Quote()}}).GetDetachSQL(), parentName, child.TableName)
 }
 
-// addMissingLinks follows, in a resync, the INHERIT of copied tables.
+// addMissingLinks follows the INHERIT of the tables of a resync, and of those that enter the slice.
 func (b *tableBinder) addMissingLinks() error {
 	if !b.isResync {
-		return nil
+		return b.followEnteringLinks()
 	}
 	for _, oid := range slices.Sorted(maps.Keys(b.expectedNames)) {
 		change := b.copied[b.expectedNames[oid]]
 		for index := 0; change != nil && index < len(change.Inheritance); index++ {
-			link := change.Inheritance[index]
-			tables, err := b.readTables(link.Parent)
-			if parent := tables[link.Parent]; parent != nil && parent.PartitionStrategy == 0 {
-				err = partitionEditor{b.ddlRunner}.addInheritance(&changedTable{change: *change}, link)
-			}
-			if err != nil {
+			if err := b.addCopiedLink(change, change.Inheritance[index]); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// addCopiedLink adds a link of child, unless the subscriber's parent is missing or partitioned.
+func (b *tableBinder) addCopiedLink(child *schema.TableChange, link schema.Inheritance) error {
+	tables, err := b.readTables(link.Parent)
+	if parent := tables[link.Parent]; parent == nil || parent.PartitionStrategy != 0 {
+		return err
+	}
+	return partitionEditor{b.ddlRunner}.addInheritance(&changedTable{change: *child}, link)
 }

@@ -172,6 +172,9 @@ func (w *copyWriter) startCopyChanges() error {
 	if err := w.entry.runBinder((*tableBinder).prepareResync); err != nil {
 		return err
 	}
+	if err := w.entry.runBinder((*tableBinder).findEnteringTables); err != nil {
+		return err
+	}
 	if !w.shouldSwap {
 		if err := w.entry.reconcileTables(); err != nil {
 			return err

@@ -76,7 +76,7 @@ func (e partitionEditor) addInheritance(changed *changedTable, link schema.Inher
 		return err
 	}
 	isCreated := child.Ownership.State == store.ObjectCreated || child.IsUnrecordedCreation() && !child.IsPartition
-	isExpected := isCreated || parent.HasChildren || changed.change.Rows == schema.RowsKept
+	isExpected := isCreated || parent.Ownership.State == store.ObjectCreated || parent.HasChildren || changed.change.Rows == schema.RowsKept
 	// The applier has created the child from the change log of release 0.2.0 or earlier, and so without its parent.
 	if link.State == schema.LinkDiscovered && isCreated && parent.PartitionStrategy == 0 {
 		link.State = schema.LinkAdded

@@ -36,6 +36,8 @@ type schemaState struct {
 	formerGeneratedColumns []store.ColumnID
 	// lackedColumns has, for each table of reconcileTables, the published columns that its change adds.
 	lackedColumns map[schema.TableName][]string
+	// isEntering has the unpartitioned tables that enter the slice with a Copy entry, by the publisher's OID.
+	isEntering map[pg.OID]bool
 	// tablesByName has the last of changedTables that has had each name.
 	tablesByName    map[schema.TableName]*changedTable
 	hasRetiredTable bool
