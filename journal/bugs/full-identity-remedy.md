@@ -10,6 +10,6 @@ Found by an independent test of the freight workload, by a model: `freight/toast
 either at the failure or at the end of the log. Otherwise the code is `incomplete_row`, whose remedy is `resync --table`. WAL lacks the value, so a
 committed move still stops.
 
-**Test.** `missing TOAST value beside a column list has a remedy that keeps the publisher writable` in `testbed/compat/testdata/omitted_changes.txt`.
+**Later.** A missing TOAST value [no longer stops](../decisions/toast-values.md) a subscription, so only a missing replica identity still prints that remedy.
 
 **Cost.** None.
