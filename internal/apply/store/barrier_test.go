@@ -7,16 +7,17 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
 
-func runBarrier(t *testing.T, conn *pgx.Conn) (isPassed bool) {
+func runBarrier(t *testing.T, conn *pgx.Conn, timeout time.Duration) (isPassed bool) {
 	t.Helper()
 	pgserver.MustExec(t, conn, "BEGIN")
-	for _, sql := range ListBarrierStatements(50 * time.Millisecond) {
+	for _, sql := range ListBarrierStatements(timeout) {
 		pgserver.MustExec(t, conn, sql)
 	}
 	defer pgserver.MustExec(t, conn, "COMMIT")
@@ -34,7 +35,7 @@ func TestBarrierExcludesEarlierSnapshots(t *testing.T) {
 			{"BEGIN; PREPARE TRANSACTION 'payment'", "COMMIT PREPARED 'payment'"},
 		} {
 			pgserver.MustExec(t, other, obstacle.startSQL)
-			if runBarrier(t, conn) {
+			if runBarrier(t, conn, 50*time.Millisecond) {
 				t.Errorf("the barrier has passed %q", obstacle.startSQL)
 			}
 			pgserver.MustExec(t, other, obstacle.endSQL)
@@ -47,7 +48,7 @@ func TestBarrierExcludesEarlierSnapshots(t *testing.T) {
 		standby.CloseAfterTest(t)
 		reader := standby.ConnectForTest(t, "postgres")
 		pgserver.MustExec(t, reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-		if !runBarrier(t, conn) {
+		if !runBarrier(t, conn, time.Minute) {
 			t.Fatal("the barrier has not passed on an idle primary")
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -58,4 +59,33 @@ func TestBarrierExcludesEarlierSnapshots(t *testing.T) {
 			t.Errorf("the standby's earlier snapshot: expected a recovery conflict, actual %v", err)
 		}
 	})
+}
+
+// The reader's later snapshots see the barrier's row, but their xmin precedes it for as long as the writer runs.
+func TestBarrierAwaitsEarlierWriter(t *testing.T) {
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	conn, reader := server.ConnectForTest(t, "postgres"), server.ConnectForTest(t, "postgres")
+	_, err := Open(t.Context(), conn, "barrier")
+	topology.RequireNoError(t, err)
+	for _, writer := range []struct{ database, startSQL, endSQL string }{
+		{"template1", "BEGIN; SELECT pg_current_xact_id()", "COMMIT"},
+		{"postgres", "BEGIN; PREPARE TRANSACTION 'payment'", "COMMIT PREPARED 'payment'"},
+	} {
+		writerConn := server.ConnectForTest(t, writer.database)
+		pgserver.MustExec(t, writerConn, writer.startSQL)
+		var clients errgroup.Group
+		clients.Go(func() error {
+			_, err := reader.Exec(t.Context(), "DO $$ BEGIN FOR i IN 1..30 LOOP PERFORM pg_sleep(0.1); COMMIT; END LOOP; END $$")
+			return err
+		})
+		clients.Go(func() error {
+			time.Sleep(2 * time.Second)
+			_, err := writerConn.Exec(t.Context(), writer.endSQL)
+			return err
+		})
+		if !runBarrier(t, conn, time.Minute) {
+			t.Errorf("the barrier has not awaited %q in database %s", writer.startSQL, writer.database)
+		}
+		topology.RequireNoError(t, clients.Wait())
+	}
 }

@@ -3,18 +3,18 @@
 -- It inserts a row, and freezes that with VACUUM. VACUUM does so only if no snapshot of the primary precedes the row. A standby replays
 -- the freezing only after its own earlier snapshots have ended, or it cancels them. store.ListBarrierStatements has the steps.
 
--- Waits until the transactions that have a snapshot or an XID at the call have ended, or until the deadline.
+-- Waits until VACUUM can freeze the row of the latest barrier, or until the deadline. The xmin of a new snapshot can precede that row too,
+-- while a transaction of any database does.
 CREATE OR REPLACE FUNCTION pgfanout.await_snapshots(deadline timestamptz) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    reader_pids integer[];
-    readers text[];
+    barrier_age constant integer := (SELECT min(age(xmin)) FROM pgfanout.snapshot_barrier);
 BEGIN
-    PERFORM pg_stat_clear_snapshot();
-    -- Autovacuum has no user.
-    reader_pids := ARRAY(SELECT pid FROM pg_stat_activity
-        WHERE (backend_xmin IS NOT NULL OR backend_xid IS NOT NULL) AND datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid());
-    readers := ARRAY(SELECT virtualxid FROM pg_locks WHERE pid = ANY (reader_pids) AND virtualxid = virtualtransaction);
-    WHILE EXISTS (SELECT FROM pg_locks WHERE virtualxid = ANY (readers) AND virtualxid = virtualtransaction) LOOP
+    LOOP
+        PERFORM pg_stat_clear_snapshot();
+        -- VACUUM ignores the snapshots of other VACUUM commands.
+        EXIT WHEN NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()
+                AND greatest(age(backend_xmin), age(backend_xid)) >= barrier_age AND pid NOT IN (SELECT pid FROM pg_stat_progress_vacuum))
+            AND NOT EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database() AND age(transaction) >= barrier_age);
         IF clock_timestamp() >= deadline THEN RETURN false; END IF;
         PERFORM pg_sleep(0.005);
     END LOOP;

@@ -153,10 +153,6 @@ DECLARE
     deadline constant timestamptz := clock_timestamp() + timeout;
     has_no_reader constant boolean := pgfanout.is_barrier_passed();
 BEGIN
-    IF NOT has_no_reader AND EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database()) THEN
-        RAISE LOG 'pgfanout inserts the copied rows instead of swapping tables: a prepared transaction precedes them';
-        RETURN false;
-    END IF;
     WHILE has_no_reader LOOP
         BEGIN
             EXECUTE format('LOCK TABLE %s IN ACCESS EXCLUSIVE MODE', array_to_string(old_tables, ', '));
@@ -170,5 +166,5 @@ BEGIN
                 RETURN false;
         END;
     END LOOP;
-    RETURN can_retry AND pgfanout.raise_failure('copy_waiting', '', '', 'readers of the subscriber prevent the swap');
+    RETURN can_retry AND pgfanout.raise_failure('copy_waiting', '', '', 'readers or prepared transactions of the subscriber prevent the swap');
 END $$;
