@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
@@ -40,7 +41,7 @@ const (
 	copyPausing
 )
 
-// maxSwapTimeoutCount is the number of times that the stream continues because readers prevent a swap. The
+// maxSwapTimeoutCount is the number of times that the stream continues because readers or prepared transactions prevent a swap. The
 // rows are then inserted instead, which pauses the stream for much longer.
 const maxSwapTimeoutCount = 10
 
@@ -61,7 +62,10 @@ type copyAttempt struct {
 
 // pauseStream performs copyPausing.
 func (a *copyAttempt) pauseStream(sequencer *order.Sequencer) error {
-	sequencer.AddPendingCopy(entry.PendingCopy{Table: a.pausingTable, Mode: entry.CopyModeHold})
+	isCancelable := slices.ContainsFunc(sequencer.GetSettings().CopyTables, func(pending entry.PendingCopy) bool {
+		return pending.Table == a.pausingTable && pending.IsCancelable
+	})
+	sequencer.AddPendingCopy(entry.PendingCopy{Table: a.pausingTable, Mode: entry.CopyModeHold, IsCancelable: isCancelable})
 	return cmp.Or(sequencer.StoreState(), order.NewRestart("the stream pauses for the copy of table %s", a.pausingTable))
 }
 

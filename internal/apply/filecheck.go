@@ -67,17 +67,13 @@ type fileFindings struct {
 	isCopyDelayed bool
 }
 
-func isRequiredByFileCheck(pending entry.PendingCopy) bool {
-	return pending == entry.PendingCopy{Table: pending.Table, Mode: entry.CopyModeWiden}
-}
-
 // handleSessionError returns a restart in place of the failure of a copy that only the checker has required.
 func (c *fileChecker) handleSessionError(err error) error {
 	settings := c.progress.getSettings()
 	stop, isStop := errors.AsType[*stopError](err)
 	isCopyFailure := isStop && stop.isCopy || protocol.HasCode(err, protocol.CodeBlocked)
 	if !isCopyFailure || len(c.copiedNames) == 0 || len(settings.CopyTables) == 0 ||
-		slices.ContainsFunc(settings.CopyTables, func(pending entry.PendingCopy) bool { return !isRequiredByFileCheck(pending) }) {
+		slices.ContainsFunc(settings.CopyTables, func(pending entry.PendingCopy) bool { return !pending.IsCancelable }) {
 		return err
 	}
 	if !slices.Equal(c.failedCopy.names, c.copiedNames) {
@@ -117,29 +113,32 @@ func (c *fileChecker) checkAtRecovery(ctx context.Context, subscriberStore *stor
 	if err != nil || findings.isCopyDelayed || settings.Generation == 0 {
 		return err
 	}
-	required := map[entry.PendingCopy]bool{}
+	required := map[schema.TableName]bool{}
 	for _, name := range findings.copiedNames {
 		if name, err = encodeTableName(settings.Encoding, name); err != nil {
 			return err
 		}
-		required[entry.PendingCopy{Table: name, Mode: entry.CopyModeWiden}] = true
+		required[name] = true
 	}
-	previous := settings.CopyTables
+	previous, wasHeld := settings.CopyTables, settings.IsHeld()
 	settings.CopyTables = slices.DeleteFunc(slices.Clone(previous), func(pending entry.PendingCopy) bool {
-		return isRequiredByFileCheck(pending) && !required[pending]
+		return pending.IsCancelable && !required[pending.Table]
 	})
 	for _, pending := range settings.CopyTables {
-		delete(required, entry.PendingCopy{Table: pending.Table, Mode: entry.CopyModeWiden})
+		delete(required, pending.Table)
 	}
-	for pending := range required {
-		c.logger.Info("a table must be copied", "table", toUTF8(settings.Encoding, pending.Table.String()), "reason", "its files have changed on the subscriber, and nothing proves that it has all rows")
-		settings.CopyTables = append(settings.CopyTables, pending)
+	for name := range required {
+		c.logger.Info("a table must be copied", "table", toUTF8(settings.Encoding, name.String()), "reason", "its files have changed on the subscriber, and nothing proves that it has all rows")
+		settings.CopyTables = append(settings.CopyTables, entry.PendingCopy{Table: name, Mode: entry.CopyModeWiden, IsCancelable: true})
 	}
 	if slices.Equal(settings.CopyTables, previous) {
 		return nil
 	}
 	sequencer.SetSettings(settings)
-	return sequencer.StoreState()
+	if err = sequencer.StoreState(); err != nil || settings.IsHeld() == wasHeld {
+		return err
+	}
+	return order.NewBoundedRestart("the copy for which the stream had paused is canceled") // sequencer was recovered for a held stream
 }
 
 // checkInSession ends the session if a table needs a copy, which the next one records.

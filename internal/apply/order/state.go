@@ -186,6 +186,7 @@ func (s *Settings) AddPendingCopy(added entry.PendingCopy) {
 		pending.LSN = added.LSN
 	}
 	pending.IsRequested = pending.IsRequested || added.IsRequested
+	pending.IsCancelable = pending.IsCancelable && added.IsCancelable
 }
 
 // HoldForRequestedCopies holds the stream for the copies that an operator has requested, and reports whether

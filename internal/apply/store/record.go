@@ -8,6 +8,26 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
+// copyOrigin encodes IsRequested and IsCancelable of an entry.PendingCopy, which exclude each other.
+type copyOrigin uint8
+
+const (
+	originOther copyOrigin = iota
+	originOperator
+	originFileCheck // from format version 5
+)
+
+func getCopyOrigin(pending entry.PendingCopy) copyOrigin {
+	switch {
+	case pending.IsRequested:
+		return originOperator
+	case pending.IsCancelable:
+		return originFileCheck
+	default:
+		return originOther
+	}
+}
+
 func listPendingCopies(r *order.Record) []entry.PendingCopy {
 	if r.Settings == nil {
 		return nil
@@ -41,7 +61,7 @@ func appendRecord(dst []byte, record *order.Record) []byte {
 		dst = codec.AppendAnchor(dst, verdict.Position.Anchor)
 	}
 	for _, pending := range listPendingCopies(record) {
-		dst = codec.AppendBool(codec.AppendInteger(codec.AppendInteger(dst, pending.Mode), pending.LSN), pending.IsRequested)
+		dst = codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, pending.Mode), pending.LSN), getCopyOrigin(pending))
 	}
 	hasSkips := record.Settings != nil && len(record.Settings.Skipped) > 0
 	if len(record.Deferred)+len(record.Undeferred) == 0 && !hasSkips {
@@ -88,7 +108,8 @@ func parseRecord(src []byte) (*order.Record, error) {
 		pending := &record.Settings.CopyTables[index]
 		pending.Mode = codec.ReadInteger[entry.CopyMode](r)
 		pending.LSN = codec.ReadInteger[pg.LSN](r)
-		pending.IsRequested = r.ReadBool()
+		origin := codec.ReadInteger[copyOrigin](r)
+		pending.IsRequested, pending.IsCancelable = origin == originOperator, origin == originFileCheck
 	}
 	if r.HasInput() { // from format version 3
 		record.Deferred = codec.ReadList(r, codec.ReadInteger[pg.LSN])

@@ -53,10 +53,12 @@ func ParseCopyRequired(message Message) (CopyRequired, error) {
 type PendingCopy struct {
 	Table schema.TableName
 	Mode  CopyMode
-	// LSN is that of the first entry that required the copy, or 0 if only an operator did.
+	// LSN is that of the first entry that required the copy, or 0 if no entry did.
 	LSN pg.LSN
 	// IsRequested reports that an operator has permitted the copy to replace any row.
 	IsRequested bool
+	// IsCancelable reports that only the applier's check of the table's files has required the copy. It is not sent to a relay.
+	IsCancelable bool
 }
 
 // IsHeld reports whether the stream is held for the copy.
