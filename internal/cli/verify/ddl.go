@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"pgfanout/internal/base/task"
@@ -129,9 +130,13 @@ func (b *backlog) reportDDL(reader *logreader.Reader, message entry.Message, rep
 		return err
 	case entry.MessageFailure:
 		failure, err := entry.ParseFailure(message)
+		reason := "one of its pending changes cannot be replicated"
+		if err == nil && strings.HasSuffix(failure.Error.Cause, publication.ErrMissingValue.Error()) { // only a relay can supply it
+			reason = "a pending UPDATE moves a row into its row filter, and the change log lacks that row's TOAST value"
+		}
 		for name, table := range b.tables {
 			if failure.Table == 0 || failure.Table == table.table.OID {
-				report(name, "one of its pending changes cannot be replicated")
+				report(name, reason)
 			}
 		}
 		return err
