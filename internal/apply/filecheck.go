@@ -91,7 +91,7 @@ func (c *fileChecker) handleSessionError(err error) error {
 		"its automatic copy has failed: %s", described.Cause).WithTable(name)
 	c.copiedNames = nil
 	c.nextCheckTime = time.Time{}
-	return order.NewBoundedRestart("the automatic copy of table %s has failed", name)
+	return order.NewBoundedRestart("the automatic copy of table %s has failed: %s", name, described.Cause)
 }
 
 // checkAtRecovery makes the pending copies that only a check has required equal to those that it now requires. pgfanout.accept_table
