@@ -2,6 +2,7 @@ package apply
 
 import (
 	"log/slog"
+	"slices"
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/target"
@@ -108,11 +109,13 @@ var errStreamHeld = order.NewRestart("an entry requires a copy")
 // recordPendingCopy records that the current entry requires a copy. If the stream must be held, it stores
 // that with the position before the entry, and returns errStreamHeld.
 func (w *entryWriter) recordPendingCopy(required entry.CopyRequired) error {
-	w.logger.Info("a table must be copied", "table", toUTF8(w.info.Encoding, required.Table.String()), "reason", toUTF8(w.info.Encoding, required.Reason))
 	pending := entry.PendingCopy{Table: required.Table, Mode: required.Mode, LSN: w.header.LSN}
 	if w.header.Kind == entry.Copy {
 		pending.Mode = entry.CopyModeExclude
+	} else if pending.IsHeld() && slices.ContainsFunc(w.sequencer.GetSettings().CopyTables, func(other entry.PendingCopy) bool { return other.IsCancelable }) {
+		return &precedingEntryError{lsn: w.header.LSN}
 	}
+	w.logger.Info("a table must be copied", "table", toUTF8(w.info.Encoding, required.Table.String()), "reason", toUTF8(w.info.Encoding, required.Reason))
 	w.sequencer.AddPendingCopy(pending)
 	if !pending.IsHeld() {
 		return nil

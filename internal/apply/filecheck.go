@@ -44,9 +44,11 @@ type fileChecker struct {
 	writtenLeaves target.WrittenLeaves
 	// stopLSN is the entry of the last stop, or 0. No copy starts before the subscriber has passed it, because that entry can
 	// explain a rewrite which the operator has run for it, or would have to become part of the copy.
-	stopLSN     pg.LSN
-	copiedNames []schema.TableName // of the last check
-	failedCopy  failedCopy
+	stopLSN pg.LSN
+	// precedingLSN is that of the last precedingEntryError, or 0. It delays the copies like stopLSN, and also cancels the pending ones.
+	precedingLSN pg.LSN
+	copiedNames  []schema.TableName // of the last check
+	failedCopy   failedCopy
 	// mayClassifyPartitions is set once a session has run excludeLocalPartitions.
 	mayClassifyPartitions bool
 }
@@ -59,16 +61,30 @@ type failedCopy struct {
 	retryTime  time.Time
 }
 
+// precedingEntryError ends a session at an entry that would hold the stream while a fileChecker's copy is pending. That copy can be
+// the only reason, as for the publisher's counterpart of a local ALTER TABLE, so the entry is first applied without it.
+type precedingEntryError struct{ lsn pg.LSN }
+
+func (e *precedingEntryError) Error() string { return e.Unwrap().Error() }
+
+func (e *precedingEntryError) Unwrap() error {
+	return order.NewRestart("the automatic copies are delayed until after the entry at LSN %s", e.lsn)
+}
+
 // fileFindings has the tables of the slice that a check has not found complete.
 type fileFindings struct {
 	cause       *failure.Error     // of the first table that awaits an operator
 	copiedNames []schema.TableName // the tables that need a copy, in UTF-8
-	// isCopyDelayed reports that copiedNames lacks such tables, for stopLSN or because the relay cannot list the slice.
+	// isCopyDelayed reports that copiedNames lacks such tables, for stopLSN or precedingLSN, or because the relay cannot list the slice.
 	isCopyDelayed bool
 }
 
 // handleSessionError returns a restart in place of the failure of a copy that only the checker has required.
 func (c *fileChecker) handleSessionError(err error) error {
+	if preceding, isPreceding := errors.AsType[*precedingEntryError](err); isPreceding {
+		c.precedingLSN, c.nextCheckTime = preceding.lsn, time.Time{}
+		return err
+	}
 	settings := c.progress.getSettings()
 	stop, isStop := errors.AsType[*stopError](err)
 	isCopyFailure := isStop && stop.isCopy || protocol.HasCode(err, protocol.CodeBlocked)
@@ -99,6 +115,9 @@ func (c *fileChecker) handleSessionError(err error) error {
 func (c *fileChecker) checkAtRecovery(ctx context.Context, subscriberStore *store.Store, sequencer *order.Sequencer, stopLSN pg.LSN) error {
 	c.writtenLeaves.SetLeaves(nil) // a crash or a restore can have undone their records
 	c.stopLSN = stopLSN
+	if state := sequencer.GetState(); state.Generation == 0 || state.Position.LSN > c.precedingLSN {
+		c.precedingLSN = 0
+	}
 	if time.Now().Before(c.nextCheckTime) {
 		return nil
 	}
@@ -110,7 +129,7 @@ func (c *fileChecker) checkAtRecovery(ctx context.Context, subscriberStore *stor
 		err = c.loadWrittenLeaves(ctx, subscriberStore.Conn, subscriberStore.ID)
 	}
 	settings := sequencer.GetSettings()
-	if err != nil || findings.isCopyDelayed || settings.Generation == 0 {
+	if err != nil || findings.isCopyDelayed && c.precedingLSN == 0 || settings.Generation == 0 {
 		return err
 	}
 	required := map[schema.TableName]bool{}
@@ -189,9 +208,9 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 	if err != nil {
 		return findings, err
 	}
-	switch {
+	switch awaitedLSN := max(c.stopLSN, c.precedingLSN); {
 	case len(findings.copiedNames) == 0:
-	case c.stopLSN != 0 && appliedLSN <= c.stopLSN:
+	case awaitedLSN != 0 && appliedLSN <= awaitedLSN:
 		findings.copiedNames, findings.isCopyDelayed = nil, true
 	case slices.Equal(findings.copiedNames, c.failedCopy.names) && time.Now().Before(c.failedCopy.retryTime):
 		findings.copiedNames = nil

@@ -17,3 +17,7 @@ resolved would then prevent it. These transactions are prepared before any furth
 
 **Test.** `testbed/compat/testdata/prepared_at_copy.txt` compares the XID of the prepared transaction with that of a copied row, for five kinds of copy. All five fail without the fix.
 The simulation now prepares transactions in a Copy entry too.
+
+**Independent test** (by a model). A reader polled a later commit, the GID, and a table that received 100 commits a second. The transaction in doubt wrote that table too, and either updated a copied row or
+inserted into a table with a trigger. In 0.3.0, 0.4.0 and this version alike, the GID followed a first copy or that of an added table by 0.1 to 0.7 s on a busy machine, and no further commit became visible meanwhile.
+`resync --table` had no such interval. A full `resync`, which rolls the transaction back at its start, had one in all three. The manual now says what readers see.

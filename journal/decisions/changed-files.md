@@ -47,3 +47,17 @@ Those are single runs on a busy machine, and only a hint. A first version, which
 - While a new file is locked exclusively, the check waits for the next turn, and `wait` can succeed. No reader can see the table meanwhile.
 
 **Tests.** `testbed/compat/testdata/changed_files.txt`, `lost_rows.txt` and `refilled_tables.txt`, and the scripts that the bug reports name.
+
+## Independent test
+
+A model ran the freight load with transactions in doubt and values in a local column. It tried `VACUUM FULL` of tables and of the database, `CLUSTER`, `SET TABLESPACE`, `pg_repack` 1.4.8, rewrites, a kill during the copy,
+a failover, parallel, data-only and incomplete restores, a dump of 0.4.0, and `pg_upgrade` from 17 to 18. No copy repeated, no local value was lost, and no `wait` succeeded early. Eight scenarios passed with the race detector.
+
+| Found | Cause | Fix |
+|---|---|---|
+| The copy that `adopt --lsn` schedules for a table with later changes never ran, which left wrong rows. | The check recognized its own pending copies by their mode and LSN, and canceled this one. | `IsCancelable` is stored with a pending copy. Those of earlier releases lack it. |
+| Behind a small pool, a failed copy held the stream, and `accept_table` had no effect. | The pause had changed that mode. | The same (`failed_automatic_copy_holds_stream.sh`) |
+| `ALTER id TYPE bigint` on the subscriber and then on the publisher stopped a table with local values, unlike in 0.4.0. | The publisher's rewrite joined the pending copy, which cannot pair rows across a conversion. | An entry that would hold the stream cancels the automatic copies, and they start again after it. |
+
+As the limits predict, `VACUUM FULL` caused the copy of a counter and of a queue, all of whose rows were recent, and a restore caused that of a table whose only row was in doubt.
+`pg_repack` causes none if a check falls between its own copy and its exchange of the files, because its rows then precede the horizon.

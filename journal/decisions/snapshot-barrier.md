@@ -15,7 +15,24 @@ The wait for readers remains, but its result no longer decides anything.
 | Delete the row, vacuum, and require an empty table | An earlier prototype did that. It needs one more commit, and depends on `vacuum_truncate` and on an exclusive lock. |
 | Freeze the row | Chosen. `TestBarrierExcludesEarlierSnapshots` shows the recovery conflict on PostgreSQL 15 to 18, and that a snapshot or a prepared transaction on the primary fails the barrier. |
 
-**Cost.** A transaction that is prepared at the copy's position now prevents the swap, because its XID holds back `VACUUM`. The rows are then inserted at once. An open transaction that has written,
-or a running `ANALYZE`, causes the same retries as a reader.
+**Cost.** A transaction that is prepared at the copy's position now prevents the swap, because its XID holds back `VACUUM`. It causes the same retries as a reader, and so do an open transaction that has written
+and a running `ANALYZE`.
 
 The signs of a standby still prevent a swap, though no longer for correctness: the barrier would cancel the standby's queries. Deleting those conditions from `is_swappable` is all that a swap beside a standby needs.
+
+## Independent test
+
+A model copied a table of 8 MB in each situation, and compared its OID.
+
+| Situation | Swaps in 0.4.0 | First version | Now |
+|---|---|---|---|
+| First copy: idle, with short readers, with a writing or a prepared transaction in another database, or with an `UPDATE` in doubt on the publisher | Yes | Yes | Yes |
+| First copy with an `INSERT` in doubt, which is prepared before it | No | No | No |
+| First copy with continuous short readers, and short writers in another database | Yes | No | Yes |
+| Added table, beside a prepared transaction that soon ends | Yes | No | Yes |
+| Added table, beside a transaction that stays prepared | Yes | No | No |
+| First copy with continuous short readers, and a transaction of another database that outlasts the timeout | Yes | No | No |
+
+The first version waited only for the transactions that were running at the barrier, but a later snapshot takes its `xmin` from the oldest XID of any database. The wait now tests the condition of `VACUUM` itself,
+and the special case for prepared transactions is deleted. In the last two situations PostgreSQL writes no record that cancels a standby's earlier snapshots, so there is no proof.
+Under a load that has a transaction in doubt at nearly every position, an added table is therefore inserted, and the stream pauses for that time.
