@@ -34,6 +34,7 @@ The test emulates the server's updates with `UPDATE pg_attribute`, so it fails w
 - `ALTER CONSTRAINT ... NOT ENFORCED` of a `CHECK` is followed as a drop, which works on every version of the subscriber. 18 reaches the same state by
   `DROP` and `ADD` in one transaction. Omitting unenforced constraints from the descriptor was simpler, but their renames and drops would no longer be followed.
   A foreign key stays, because the applier does not check it, and nothing would create it again.
+- The text of a `pg_lsn` is padded with zeros, so `verify` found equal rows different between 19 and an earlier version. It now removes the padding, except inside a composite value, where that could hide a difference of another field.
 
 ## Scenarios
 

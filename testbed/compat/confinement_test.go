@@ -89,7 +89,7 @@ func TestOwnerCodeLeavesNothingInSession(t *testing.T) {
 		ALTER TABLE app.pending ENABLE ALWAYS TRIGGER probe; INSERT INTO app.pending VALUES (1)`
 	triggers := []struct{ body, outcome string }{
 		{"SET search_path = app, pg_catalog; SET LOCAL search_path = pg_catalog, public", "converge"},
-		{"CREATE TEMPORARY TABLE IF NOT EXISTS pg_proc (); SET standard_conforming_strings = off; SET extra_float_digits = -15", "converge"},
+		{"CREATE TEMPORARY TABLE IF NOT EXISTS pg_proc (); IF current_setting($q$server_version_num$q$)::int < 190000 THEN SET standard_conforming_strings = off; END IF; SET extra_float_digits = -15", "converge"},
 		{fmt.Sprintf(deferredTrigger, "probe_trigger"), "converge"},
 		{fmt.Sprintf(deferredTrigger, "defer_again"), "stop must not defer further triggers"},
 		{"EXECUTE 'DECLARE held CURSOR WITH HOLD FOR SELECT public.try_escalation()'", "stop WITH HOLD"},
