@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
@@ -72,7 +73,7 @@ func hasDroppedKey(change *schema.TableChange) bool {
 	return change.Before != nil && slices.ContainsFunc(change.Before.Table.ListKeyNumbers(), func(number int16) bool { return slices.Contains(change.DroppedColumns, number) })
 }
 
-// emptyBeforeCopy deletes the rows of a table if its copy restores everything that they hold.
+// emptyBeforeCopy deletes the rows of a table without local values. It saves them all, because the copy cannot tell which of them it restores.
 func (e columnEditor) emptyBeforeCopy(change *schema.TableChange) error {
 	table, err := e.readTable(change)
 	if err != nil || !change.IsFullyPublished || table.HasLocalValues(change) {
@@ -87,6 +88,9 @@ func (e columnEditor) emptyBeforeCopy(change *schema.TableChange) error {
 			return err
 		}
 		return newTriggerError(change, table, "it awaits a copy, and has a new type or key")
+	}
+	if err = e.saveSelectedRows(table, "true", target.SaveDeleted); err != nil {
+		return err
 	}
 	return e.executeWrite(table, "DELETE FROM "+table.GetSQLName()+" WHERE true")
 }

@@ -18,8 +18,8 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// refill keeps the values of a table's unpublished columns through a rewrite, and hides that from its triggers. The previous rows
-// move to one table, and the new ones are collected in another, until the first change of the table that is not such a row.
+// refill keeps the values of a table's unpublished columns through a rewrite, saves the rows that only the subscriber has, and hides the rewrite
+// from triggers. The previous rows move to one table, and the new ones are collected in another, until the first change of the table that is not such a row.
 type refill struct {
 	condition string // selects the rows to replace
 
@@ -48,12 +48,17 @@ func (e *ddlRunner) saveErasedValues(change *schema.TableChange, table *ddl.Tabl
 	if values == nil {
 		return err
 	}
+	return e.saveSelectedRows(table, "("+condition+") AND "+pg.FormatAnyNotNull(values), target.SaveOverwritten)
+}
+
+// saveSelectedRows writes each row t of table that satisfies condition to pgfanout.saved_rows.
+func (e *ddlRunner) saveSelectedRows(table *ddl.Table, condition string, cause target.SaveCause) error {
 	owner, err := e.loadOwner(table.OID)
 	if err != nil {
 		return err
 	}
-	rowsSQL := table.GetSQLName() + " t WHERE (" + condition + ") AND " + pg.FormatAnyNotNull(values)
-	return e.executeSQL(target.FormatBulkExecution(target.Saver{SubscriptionID: int64(e.store.ID)}.ListReadStatements(owner, rowsSQL, target.SaveOverwritten)))
+	rowsSQL := table.GetSQLName() + " t WHERE " + condition
+	return e.executeSQL(target.FormatBulkExecution(target.Saver{SubscriptionID: int64(e.store.ID)}.ListReadStatements(owner, rowsSQL, cause)))
 }
 
 // startRefill removes the rows to replace. It creates no temporary table, which a prepared transaction cannot
@@ -64,13 +69,6 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 		return err
 	}
 	staged := changed.refill
-	rowsSQL := " FROM " + table.GetSQLName() + " WHERE " + staged.condition
-	if isStaged, err := e.needsStaging(change, table); err != nil {
-		return err
-	} else if !isStaged {
-		changed.refill = nil
-		return e.executeWrite(table, "DELETE"+rowsSQL)
-	}
 	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
 	staged.change, staged.previous = change, table
 	if table.HasLocalValues(change) {

@@ -73,13 +73,8 @@ func (e rowRemover) applyRemovals(change *schema.TableChange, changed *changedTa
 			if err = e.saveErasedValues(change, table, condition); err != nil {
 				return err
 			}
-			// ALTER COLUMN TYPE validates the foreign keys to the table, so it must find the rows.
-			if isStaged, err := e.needsStaging(change, table); err != nil {
-				return err
-			} else if isStaged || table.IsReferenced {
-				mergedConditions = append(mergedConditions, condition)
-				continue
-			}
+			mergedConditions = append(mergedConditions, condition)
+			continue
 		}
 		err = e.executeWrite(table, "DELETE FROM "+table.GetSQLName()+" WHERE "+condition)
 		if err == nil && isPartitionGone {

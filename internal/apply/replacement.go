@@ -14,13 +14,6 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// needsStaging reports whether a rewrite must compare the previous rows of a table with the new ones.
-func (e *ddlRunner) needsStaging(change *schema.TableChange, table *ddl.Table) (bool, error) {
-	triggers, triggerErr := ddl.ReadTriggerSuspension(e.sessionContext, e.store.Conn, table.OID)
-	constraints, constraintErr := ddl.ReadConstraintSuspension(e.sessionContext, e.store.Conn, table.OID)
-	return table.HasLocalValues(change) || triggers.StartSQL+constraints.StartSQL != "", cmp.Or(triggerErr, constraintErr)
-}
-
 // writeWithoutTriggers calls write, which deletes or inserts the rows of a refill. The publisher has done neither.
 func (e *ddlRunner) writeWithoutTriggers(staged *refill, write func() error) error {
 	if staged.triggers.StartSQL == "" {
@@ -49,8 +42,8 @@ func (e *ddlRunner) installRefill(staged *refill) error {
 			return newTriggerError(staged.change, staged.previous, "the rows of its rewrite have other changes too, which its triggers must see")
 		}
 	}
-	if staged.table == nil {
-		return nil
+	if err := e.saveSurplusRows(staged); err != nil || staged.table == nil {
+		return err
 	}
 	endSQL, err := e.suspendConstraints(staged, staged.previous.ListRewrittenColumns(staged.change, staged.hasUpdates))
 	if err == nil {
@@ -94,13 +87,24 @@ func (e *ddlRunner) deleteReplacedRows(table *ddl.Table, condition string) error
 	return failure.New(failure.CodeSubscriberSchema, "a trigger keeps rows that a rewrite replaces; disable it until the subscription has continued").WithTable(table.Name)
 }
 
+// formatStagedRows returns the text after FROM that selects the new rows.
+func (r *refill) formatStagedRows() string {
+	if r.table == nil {
+		return r.previousName.Quote() + " WHERE false"
+	}
+	return r.stagedName.Quote()
+}
+
 // compareRefill reports whether the previous rows equal the staged ones in columns.
 func (e *ddlRunner) compareRefill(staged *refill, columns []string) (bool, error) {
-	stagedRows := staged.stagedName.Quote()
-	if staged.table == nil {
-		stagedRows = staged.previousName.Quote() + " WHERE false"
-	}
-	return staged.previous.CompareRows(e.sessionContext, e.store.Conn, staged.change, staged.previousName.Quote(), stagedRows, columns)
+	return staged.previous.CompareRows(e.sessionContext, e.store.Conn, staged.change, staged.previousName.Quote(), staged.formatStagedRows(), columns)
+}
+
+// saveSurplusRows saves the previous rows that have no later version, such as those that the subscriber has inserted.
+func (e *ddlRunner) saveSurplusRows(staged *refill) error {
+	rowsSQL := staged.previous.FormatSurplusRows(staged.change, staged.previousName.Quote(), staged.formatStagedRows(), staged.hasUpdates || staged.triggers.MayChangeRows)
+	saver := target.Saver{SubscriptionID: int64(e.store.ID), ColumnTable: staged.previousName.Quote()}
+	return e.executeSQL(target.FormatBulkExecution(saver.ListStagedReadStatements(staged.previous.OID, rowsSQL, target.SaveDeleted)))
 }
 
 // suspendConstraints drops the NOT VALID constraints if those of columns that they read keep their values. It returns the SQL that adds them again, or "".

@@ -86,7 +86,7 @@ type StagedTable struct {
 	ReadLSN pg.LSN `json:"read_lsn"` // the highest RangeResult.EndLSN under that plan
 	// TrackedColumns names the key whose changes the Copy entry must report, or is empty.
 	TrackedColumns [][]byte `json:"tracked_columns,omitzero"`
-	// NeedsReleasedKeys asks for entry.KeyReleased too.
+	// NeedsReleasedKeys asks for entry.KeyReleased and entry.KeyReplaced too.
 	NeedsReleasedKeys bool `json:"needs_released_keys,omitzero"`
 }
 

@@ -245,6 +245,12 @@ func (f *Filter) ReportRejectedChanges(earlierState *schema.State) {
 	}
 }
 
+// WereRowsPublished reports whether the row filters of publications in earlierState pass every row that those of the table pass.
+func (t *Table) WereRowsPublished(earlierState *schema.State, publications []string) bool {
+	earlier := resolveRules(earlierState, publications, t.Table.OID)
+	return earlier != nil && coversFilters(earlier.CopyFilters, t.CopyFilters)
+}
+
 // reportRejectedChange takes a change whose old tuple does not match the row filters.
 func (f *Filter) reportRejectedChange(dst []byte, r *route, message entry.Message) ([]byte, error) {
 	if !f.isNarrowed[r.target.Table.OID] {

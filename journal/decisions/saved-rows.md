@@ -23,7 +23,8 @@ Without proof, the applier saves the row in `pgfanout.saved_rows`, or stops.
 |---|---|
 | A merge deletes a row | Saved, unless the change log shows its deletion during the pause, or a retired table has a copy |
 | A merge overwrites a column that has no record for that column of the publisher, or a retired attribute | The differing rows are saved |
-| An automatic copy overwrites a value while the stream keeps the table current | Saved, because the value cannot be outdated |
+| An automatic copy overwrites a value | Saved, unless the change log shows an update of that row during the pause |
+| A rewrite has no new version of a row | Saved |
 | The keys' history is unknown, and the value is retired or unlisted | Saved, and reset to the default |
 | The keys' history is unknown, and the value is the subscriber's own | Stop; `resync --pair-by-key`, `resync --table` or the repair SQL consents |
 | A `resync` would delete a row under `"keep"` or without published deletes | Stop; `--remove-kept-rows` consents, and the row is saved |
@@ -51,7 +52,7 @@ Default privileges are revoked. A relay never publishes the schema `pgfanout`. B
 **The row count.** An exact count of a large table would delay the monitor's confirmations, and a counter would miss the operator's `DELETE`. The monitor counts a sample of at most 16 MiB.
 
 **Rows that are provably the publisher's.** The relay already reported the keys that were deleted during a pause, for tables with local partitions. It now does so for every paused automatic copy, so the copy for a lost TOAST value saves nothing.
-The applier compares the keys as text, because a cast could fail and stop the copy; a mismatch only saves the row. A local row is taken for the publisher's if the publisher inserts and deletes its key during one pause, where the stream would have had a conflict.
+The applier compares the keys as text, because a cast could fail and stop the copy; a mismatch only saves the row.
 
 The rows outside a narrowed filter are saved, although nearly all are the publisher's. The proof would be the publisher's rows under the earlier filter. Those include rows that were written after the narrowing, so neither their keys nor an answer
 about them may reach the subscriber (I3). The rows of a removed hash partition are saved for lack of a condition that selects them.
@@ -60,7 +61,7 @@ about them may reach the subscriber (I3). The rows of a removed hash partition a
 
 **One flag or two.** With one, the consent to pair a note would also move a whole archive to the saved rows.
 
-**A table that takes the name of another.** Its equal rows keep their local values, as before. Two tables have no common history, so equality is the only identity that exists, and a stop would have been new for every rebuilt table.
+**A table that takes the name of another.** Its equal rows first kept their local values. The independent test replaced that with the stop.
 
 ## What it costs
 
@@ -72,10 +73,34 @@ I measured none of these.
 
 ## Not covered
 
-The stream's own `TRUNCATE`, rewrites and removed partitions still delete a row that the subscriber has inserted into a replicated table or partition. Those statements replace all rows on the publisher too, and saving
-would copy the whole table each time. A requested or paused copy also overwrites a local edit of a published column, or a local row whose key enters the slice, without saving it.
-To tell those from outdated rows, the relay would have to report every key that is updated during the pause, and a busy table exceeds the applier's 1 MiB of keys within seconds.
+The stream's own `TRUNCATE` and removed partitions delete a row that the subscriber has inserted into a replicated table or partition. Those are the publisher's statements, which remove all rows there too.
+A `resync` overwrites a local edit of a published column, because correcting published values is what the operator has requested.
 
 ## Mistakes
 
 - My first probe for the owner's code reported an escape. The test itself had planned a query of the table as a superuser, which evaluates the index predicate.
+
+## Independent test
+
+A model that did not write the mechanism tested it on running processes, and then read its code.
+
+| Finding | Fix |
+|---|---|
+| A paused copy, and the copy of a returning table, overwrote a local edit or a local row whose key entered the slice. Repeating a key change deleted a local row with the new key. | Every automatic copy saves every row that loses a value. The relay's `KeyReplaced` is the only exemption: the first change of a key in the pause was an `UPDATE` or `DELETE`, and the earlier filter covers the present one. Beyond its limits, rows are saved. |
+| `ALTER id TYPE bigint` deleted a locally inserted row, which the publisher had not removed (I2). | Every rewrite is staged, which deleted `needsStaging` and the direct path, and the surplus rows are saved. |
+| A copy emptied a table before a lossy conversion, and saved nothing. | It saves all rows. |
+| The equal rows of a successor received local values. In a table with only a key, any reused key is an equal row. | The stop for unknown keys applies, which deleted `GetSuccessionCheckSQL`. One differing row had already caused that stop. |
+| One `DELETE` in a paused copy allocated a Bloom filter of 16 MiB on the relay, for each subscription (found by reading). | The first 65,536 keys are in a map. |
+
+With the keys of updates added to the `VALUES` list of 1 MiB, a pause with 100,000 written keys saved 3,665 outdated rows. The keys are now an array constant with a separate limit.
+
+**Rewrites.** A rewrite keeps the number of rows with each key, or with each combination of unconverted values if it converts the key. Saving every row without an equal new row would need no such count, but would save
+a whole keyless table at each `USING` clause. The count has one gap. If the key is converted or missing, an `INSERT` of the rewrite's own transaction that has the same unconverted values as a local row hides that row.
+The subscriber's previous and new rows then equal those of a `USING` clause that turns a published row into the inserted one. A local edit of a row whose key remains is overwritten, as by an `UPDATE` of the publisher.
+Staging writes the table twice more, unlogged, and hashes both versions. That cost was not measured.
+
+**Retired values at `ALTER id TYPE bigint`.** They still move to the saved rows where no other column tells the rows apart. The catalog's records do not show a `USING` clause, even beside a new collation and a generated column.
+The only alternatives are a new stop for an ordinary migration, or a value at the wrong row.
+
+No fault was found with ordinary `DELETE` rules (enabled ones stop the copy beforehand), an owner's immediate and deferred triggers, leaves of another owner after a restore, an applier without superuser, or a dump and restore.
+A restore into a database with default privileges applies those to `pgfanout.saved_rows`, as to every restored table.

@@ -176,9 +176,9 @@ func (r *copyRound) runFirstCopy(ctx context.Context, name string, hasRecurringD
 	})
 }
 
-func (r *copyRound) requestResync(ctx context.Context) error {
+func (r *copyRound) requestResync(ctx context.Context, flags ...string) error {
 	return topology.WaitUntil(ctx, func(ctx context.Context) error {
-		result, err := r.top.RunCommand(ctx, "resync", "copy")
+		result, err := r.top.RunCommand(ctx, append([]string{"resync", "copy"}, flags...)...)
 		if err == nil && result.ExitCode != 0 {
 			err = fmt.Errorf("resync: exit code %d: %s", result.ExitCode, result.Stderr)
 		}
@@ -229,14 +229,10 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 			repairErr = r.dropNarrowKey(ctx, narrowKeyPattern.FindStringSubmatch(actual.Error)[1])
 		case isUnpaired && r.hasResync:
 			r.log = append(r.log, "-- delete the subscriber's rows that differ and confirm the others, after: "+actual.Error)
-			_, repairErr = r.deleteDifferingRows(ctx)
-			repairErr = errors.Join(repairErr, r.subscriber.Exec(ctx, actual.Failure.RepairSQL))
+			repairErr = errors.Join(r.deleteDifferingRows(ctx), r.subscriber.Exec(ctx, actual.Failure.RepairSQL))
 		case !isUnpaired && code == failure.CodeCopyRequired && r.hasSuccessor:
-			r.log = append(r.log, "-- delete the subscriber's rows that differ, after: "+actual.Error)
-			var deletedCount int
-			if deletedCount, repairErr = r.deleteDifferingRows(ctx); repairErr == nil && deletedCount == 0 {
-				repairErr = errors.New("the copy has stopped although the slice has every row of the subscriber")
-			}
+			r.log = append(r.log, "-- delete the subscriber's rows that differ and request a copy, after: "+actual.Error)
+			repairErr = errors.Join(r.deleteDifferingRows(ctx), r.requestResync(ctx, "--table", actual.Failure.Table.String()))
 		case code == failure.CodeSlotDefinition && allowsResync:
 			r.statistics.ResyncCount.Add(1)
 			repairErr = r.requestResync(ctx)
@@ -251,15 +247,16 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 }
 
 // deleteDifferingRows ends a stop at rows that cannot be paired. The other rows stay, and must keep their notes.
-func (r *copyRound) deleteDifferingRows(ctx context.Context) (deletedCount int, err error) {
+func (r *copyRound) deleteDifferingRows(ctx context.Context) error {
 	const rowSQL = "md5(ROW(region, id, token, amount, label)::text)"
 	published, err := topology.QueryValue[[]string](ctx, r.top.Publisher.GetDSN(), r.replacer.Replace("SELECT ARRAY(SELECT "+rowSQL+" FROM $name "+r.filter+")"))
 	if err = errors.Join(err, r.subscriber.Exec(ctx, r.replacer.Replace(checkNotesSQL))); err != nil {
-		return 0, err
+		return err
 	}
 	r.statistics.RepairCount.Add(1)
-	return topology.QueryValue[int](ctx, r.subscriber.GetDSN(), r.replacer.Replace(`WITH deleted AS (DELETE FROM $name WHERE `+rowSQL+` <> ALL ($1) RETURNING token),
+	_, err = topology.QueryValue[int](ctx, r.subscriber.GetDSN(), r.replacer.Replace(`WITH deleted AS (DELETE FROM $name WHERE `+rowSQL+` <> ALL ($1) RETURNING token),
 		unnoted AS (DELETE FROM noted WHERE token IN (TABLE deleted)) SELECT count(*) FROM deleted`), published)
+	return err
 }
 
 // narrowKeyPattern matches the error of a copy into an empty table, which the unique index itself rejects.

@@ -142,7 +142,7 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 			return "", err
 		}
 	}
-	table.releasedKeys = target.ReleasedRows{}
+	table.releasedKeys, table.replacedKeys = target.ReleasedRows{}, target.ReplacedRows{}
 	guard, err := r.selectCopyGuard(ctx, conn, table, destination)
 	if err != nil {
 		return "", err
@@ -200,10 +200,13 @@ func parseDefinition(plan *protocol.TablePlan) *schema.Definition {
 // GetKeyChangeSQL returns the statement that applies a change to the subscriber's table before GetInstallSQL, or "".
 func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change entry.KeyChange) (sql string) {
 	table, isForced := r.tables[index], r.policy.IsRequested(change.Table)
-	if table.needsReleasedKeys && change.Kind != entry.KeyReused {
+	if table.needsReleasedKeys {
+		table.replacedKeys.AddChange(destination, change)
+	}
+	if table.needsReleasedKeys && change.Kind != entry.KeyReused && change.Kind != entry.KeyReplaced {
 		table.releasedKeys.AddChange(destination, change)
 	}
-	if change.Kind == entry.KeyReleased || table.trackedColumns == nil {
+	if change.Kind == entry.KeyReleased || change.Kind == entry.KeyReplaced || table.trackedColumns == nil {
 		return ""
 	}
 	switch generator := target.NewCopyGenerator(destination); {
@@ -215,8 +218,10 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 		table.hasUnknownKeys = true
 	case change.Kind == entry.KeyReused:
 		sql = generator.GetKeyReuseSQL(change, isForced)
+	case change.IsTruncation(), change.Kind == entry.KeyDeleted && table.replacedKeys.Contains(destination, change):
+		sql = generator.GetKeyChangeSQL(change, isForced, target.Saver{})
 	default:
-		sql = generator.GetKeyChangeSQL(change, isForced)
+		sql = generator.GetKeyChangeSQL(change, isForced, r.getSaver(table))
 	}
 	table.hasKeyChanges = table.hasKeyChanges || sql != ""
 	return sql
@@ -228,11 +233,11 @@ func (r *Result) listMergeStatements(table *stagedTable, destination *target.Tab
 	if len(table.localPartitions.Conditions) > 0 {
 		statements = append(statements, generator.GetLocalRowCheckSQL(rows, table.localPartitions, table.releasedKeys, r.newLocalRowError(table, destination)))
 	}
-	isPairingProven, pairingCheck := r.checkPairing(table, generator, rows)
+	isPairingProven, pairingCheck := r.checkPairing(table, generator)
 	statements = slices.DeleteFunc(append(statements, r.getKeptRowCheckSQL(table, generator, rows), pairingCheck), func(sql string) bool { return sql == "" })
 	return append(statements, generator.ListMergeStatements(rows, target.MergeOptions{
 		Definition: parseDefinition(table.plan), IsForced: r.policy.IsRequested(table.source.Name), Saver: r.getSaver(table),
-		ForeignColumns: r.listSavedColumns(table), Released: table.releasedKeys, IsPairingUnproven: !isPairingProven,
+		ForeignColumns: r.listSavedColumns(table), Replaced: table.replacedKeys, IsPairingUnproven: !isPairingProven,
 	})...)
 }
 

@@ -20,7 +20,7 @@ func (t *stagedTable) listLocalColumns() []string {
 
 // checkPairing reports whether equal keys prove that a stored and a new row are versions of one row. If they do not, checkSQL is
 // a statement that fails at a value of a local column, or "".
-func (r *Result) checkPairing(table *stagedTable, generator target.CopyGenerator, rows string) (isProven bool, checkSQL string) {
+func (r *Result) checkPairing(table *stagedTable, generator target.CopyGenerator) (isProven bool, checkSQL string) {
 	history := table.history
 	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), generator.Table); {
 	case r.policy.IsInitial && history.IsReplicated && !history.HasPairingConsent:
@@ -29,8 +29,8 @@ func (r *Result) checkPairing(table *stagedTable, generator target.CopyGenerator
 			"by the present keys, as `resync --pair-by-key` does").WithRepairSQL(r.policy.StoreID.GetPairingConsentSQL()))
 	case r.policy.IsRequested(table.source.Name):
 	case table.isSuccessor:
-		return false, generator.GetSuccessionCheckSQL(rows, failure.New(failure.CodeCopyRequired, "another table of the publisher has taken its name, "+
-			"and its rows differ from those that have values in subscriber-only columns; "+pairingRemedy))
+		return false, generator.GetLocalValueCheckSQL(failure.New(failure.CodeCopyRequired, "another table of the publisher has taken its name, "+
+			"and nothing shows to which of its rows the values of subscriber-only columns belong; "+pairingRemedy))
 	case table.hasUnknownKeys, !history.IsRetired && r.tracksKeys && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
 		return false, generator.GetLocalValueCheckSQL(target.NewUnknownKeyError())
 	case history.IsRetired || table.isRecreated:

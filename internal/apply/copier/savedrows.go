@@ -28,10 +28,10 @@ func (r *Result) FindForeignColumns(ctx context.Context, committed *store.Store,
 	return nil
 }
 
-// listSavedColumns returns target.MergeOptions.ForeignColumns. It follows GetClaimSQL. The stream keeps a table current
-// during an automatic copy that does not pause it, so that any differing value is then the subscriber's own.
+// listSavedColumns returns target.MergeOptions.ForeignColumns. It follows GetClaimSQL. Only an operator's command
+// declares that the differing values of a replicated column are outdated.
 func (r *Result) listSavedColumns(table *stagedTable) (indexes []int) {
-	if r.policy.IsInitial || r.tracksKeys || table.history.IsRetired || r.policy.IsRequested(table.source.Name) {
+	if r.policy.IsInitial || r.policy.IsRequested(table.source.Name) {
 		return table.foreignColumns
 	}
 	for index := range table.source.Columns {
@@ -50,7 +50,7 @@ func (r *Result) getSaver(table *stagedTable) target.Saver {
 	return target.Saver{SubscriptionID: int64(r.policy.StoreID)}
 }
 
-// requestReleasedKeys makes the Copy entry tell which rows the publisher has deleted while the stream was paused. Those are
+// requestReleasedKeys makes the Copy entry tell which rows the publisher has replaced or deleted while the stream was paused. Those are
 // neither saved, nor taken for the subscriber's own by the conditions of listLocalPartitions.
 func (l *loader) requestReleasedKeys(table *stagedTable) {
 	table.needsReleasedKeys = l.tracksKeys() && !l.Policy.IsRequested(table.source.Name)

@@ -64,6 +64,7 @@ type stagedTable struct {
 	// hasEntryChanges reports that a Copy entry may have committed changes to the staging table.
 	hasEntryChanges bool
 	releasedKeys    target.ReleasedRows // those that the current Copy entry has reported
+	replacedKeys    target.ReplacedRows // likewise
 	// See protocol.StagedTable.
 	needsReleasedKeys bool
 	planLSN, readLSN  pg.LSN

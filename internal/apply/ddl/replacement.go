@@ -87,10 +87,36 @@ func (s Suspension) SelectColumns(names []string) []string {
 
 // CompareRows reports whether two versions of the table's rows, given as SQL, are equal in the named columns of change.
 func (t *Table) CompareRows(ctx context.Context, conn *pgx.Conn, change *schema.TableChange, first, second string, columns []string) (areEqual bool, err error) {
-	digest := "SELECT " + pg.FormatRowDigest(joinFormatted(columns, ", ", func(name string) string {
+	differences := formatCountComparison(t.formatComparedDigest(change, columns), first, second, "<>")
+	err = conn.QueryRow(ctx, "SELECT NOT EXISTS ("+differences+")", pgx.QueryExecModeDescribeExec).Scan(&areEqual)
+	return areEqual, err
+}
+
+func (t *Table) formatComparedDigest(change *schema.TableChange, columns []string) string {
+	return pg.FormatRowDigest(joinFormatted(columns, ", ", func(name string) string {
 		return formatComparedValue(t.FindColumn(name), change.After.Table.Columns[change.After.Table.FindColumn(name)])
 	}))
-	err = conn.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM ("+digest+", 1 FROM "+first+" UNION ALL "+digest+", -1 FROM "+second+
-		") versions (digest, sign) GROUP BY digest HAVING sum(sign) <> 0)", pgx.QueryExecModeDescribeExec).Scan(&areEqual)
-	return areEqual, err
+}
+
+// FormatSurplusRows returns the text after FROM that selects each row t of previous which may have no later version in staged.
+// A rewrite keeps the number of rows that have the same key, or the same unconverted values if it converts the key and hasOtherChanges
+// is false. Of a group that has lost rows, the text selects those without an equal new row.
+func (t *Table) FormatSurplusRows(change *schema.TableChange, previous, staged string, hasOtherChanges bool) string {
+	groupColumns := t.ListRewrittenColumns(change, false)
+	if key := t.listKeyColumns(change); key != nil && (hasOtherChanges || !slices.ContainsFunc(key, func(column schema.Column) bool { return isConverted(change, column) })) {
+		groupColumns = nil
+		for _, column := range key {
+			groupColumns = append(groupColumns, column.Name)
+		}
+	}
+	group, content := t.formatComparedDigest(change, groupColumns), t.formatComparedDigest(change, t.ListRewrittenColumns(change, true))
+	// EXISTS omits the second comparison if no group has lost a row.
+	return "(WITH surplus AS MATERIALIZED (" + formatCountComparison(group, previous, staged, ">") + ") SELECT * FROM " + previous +
+		" WHERE EXISTS (TABLE surplus) AND " + group + " IN (TABLE surplus) AND " + content + " IN (" + formatCountComparison(content, previous, staged, ">") + ")) t"
+}
+
+// formatCountComparison returns a query for the values of digest whose row counts in first and in second satisfy operator.
+func formatCountComparison(digest, first, second, operator string) string {
+	return "SELECT digest FROM (SELECT " + digest + ", 1 FROM " + first + " UNION ALL SELECT " + digest + ", -1 FROM " + second +
+		") versions (digest, sign) GROUP BY digest HAVING sum(sign) " + operator + " 0"
 }

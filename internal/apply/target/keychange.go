@@ -33,9 +33,9 @@ func NewUnknownKeyError() *failure.Error {
 }
 
 // GetKeyChangeSQL returns a statement that repeats a change on the stored rows, so that a merge pairs each with its own
-// later version. Any row that has an updated row's new key is outdated. If the subscriber rejects the
+// later version. It also deletes any row that has an updated row's new key, and saver receives the deleted rows. If the subscriber rejects the
 // key, the statement fails unless isForced is true or all unpublished values are NULL. It is "" if there is nothing to do.
-func (t CopyGenerator) GetKeyChangeSQL(change entry.KeyChange, isForced bool) string {
+func (t CopyGenerator) GetKeyChangeSQL(change entry.KeyChange, isForced bool, saver Saver) string {
 	if len(t.unpublishedColumns) == 0 {
 		return ""
 	}
@@ -67,9 +67,18 @@ func (t CopyGenerator) GetKeyChangeSQL(change entry.KeyChange, isForced bool) st
 	quoteStatement := func(sql string) string {
 		return pg.QuoteLiteral(t.ConfineBulkStatement(func(...string) string { return sql }))
 	}
-	statements := quoteStatement("DELETE FROM " + t.name + whereClause + hasOldKey)
+	quoteDeletion := func(condition string) string {
+		sql := "DELETE FROM " + t.name + " t" + whereClause + condition
+		if saver.SubscriptionID == 0 {
+			return quoteStatement(sql)
+		}
+		return pg.QuoteLiteral(strings.Join(t.ShareRows(func(...string) []string {
+			return saver.ListWriteStatements(t.Table, sql+" RETURNING "+RowTextSQL, SaveDeleted)
+		}), ";"))
+	}
+	statements := quoteDeletion(hasOldKey)
 	if change.Kind == entry.KeyUpdated {
-		statements = quoteStatement("DELETE FROM "+t.name+whereClause+hasNewKey+" AND NOT ("+hasOldKey+")") + ", " +
+		statements = quoteDeletion(hasNewKey+" AND NOT ("+hasOldKey+")") + ", " +
 			quoteStatement("UPDATE "+t.name+" SET "+strings.Join(assignments, ", ")+whereClause+hasOldKey)
 	}
 	return "SELECT pgfanout.change_key(ARRAY[" + statements + "], " + pg.QuoteLiteral(refusal) + ")"

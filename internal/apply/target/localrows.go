@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -73,30 +72,6 @@ func (r *ReleasedRows) AddChange(table *Table, change entry.KeyChange) {
 		key := "(" + strings.Join(values, ",") + ")"
 		group.keys, r.size = append(group.keys, key), r.size+len(key)+len(",")
 	}
-}
-
-// formatCondition returns a condition that selects only rows t of r. It compares text and omits the groups with a bound,
-// so that no value of the publisher can make it fail.
-func (r *ReleasedRows) formatCondition(table *Table) string {
-	conditions := []string{"false"}
-	for _, group := range r.groups {
-		var values []string
-		for _, index := range group.columns {
-			value := "t." + table.Columns[index].name
-			if table.Columns[index].columnType.OID == datum.TimestamptzOID {
-				value = "pg_catalog.timezone('UTC', " + value + "), '+00'"
-			}
-			values = append(values, "pg_catalog.concat("+value+`) COLLATE pg_catalog."C"`)
-		}
-		switch {
-		case group.boundSQL != unboundedSQL:
-		case values == nil:
-			return "true"
-		default:
-			conditions = append(conditions, "("+strings.Join(values, ", ")+") IN (VALUES "+strings.Join(group.keys, ",")+")")
-		}
-	}
-	return strings.Join(conditions, " OR ")
 }
 
 // LocalRows has the conditions, which call the table t, for the stored rows that may be the subscriber's own.

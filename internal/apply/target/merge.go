@@ -76,8 +76,8 @@ type MergeOptions struct {
 	Saver      Saver
 	// ForeignColumns lists the published columns whose stored values may not be from that column of the publisher's table.
 	ForeignColumns []int
-	// Released selects rows that need no saving, unless IsPairingUnproven.
-	Released ReleasedRows
+	// Replaced selects the rows that the publisher has updated or deleted. Their published values need no saving, unless IsPairingUnproven.
+	Replaced ReplacedRows
 	// IsPairingUnproven gives the unpublished columns that are not local their defaults, and saves their values.
 	IsPairingUnproven bool
 }
@@ -178,7 +178,7 @@ func (m *merge) listStatements() (statements []string) {
 	if isSameKey != "" && (len(m.unpublishedColumns) > 0 || m.definition.relation.HasTriggers) {
 		addStatement(m.buildUpdate(isSameKey, !m.HasOtherUniqueIndex))
 	}
-	return append(statements, m.buildReinsertion(), m.Saver.formatCursorSaving(m.Table, SaveDeleted))
+	return append(statements, m.buildReinsertion(), m.Saver.formatCursorSaving(m.OID, SaveDeleted))
 }
 
 // formatUnenforcedKeyCondition compares keyColumns, for the values that occur once on each side.

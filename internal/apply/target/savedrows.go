@@ -47,16 +47,16 @@ func formatReadCapture(query string) string {
 }
 
 // formatCursorSaving returns the statement that follows a capture of rows of table.
-func (s Saver) formatCursorSaving(table *Table, cause SaveCause) string {
+func (s Saver) formatCursorSaving(table pg.OID, cause SaveCause) string {
 	if s.SubscriptionID == 0 {
 		return "CLOSE pgfanout_saved_rows"
 	}
-	return fmt.Sprintf("SELECT pgfanout.save_cursor_rows(%d, %d::oid, '%s', nullif(%s, '')::pg_catalog.regclass)", s.SubscriptionID, table.OID, cause, pg.QuoteLiteral(s.ColumnTable))
+	return fmt.Sprintf("SELECT pgfanout.save_cursor_rows(%d, %d::oid, '%s', nullif(%s, '')::pg_catalog.regclass)", s.SubscriptionID, table, cause, pg.QuoteLiteral(s.ColumnTable))
 }
 
 // ListWriteStatements returns statements for pgfanout.execute_bulk that run sql, which writes table, and save the rows that it returns as RowTextSQL.
 func (s Saver) ListWriteStatements(table *Table, sql string, cause SaveCause) []string {
-	return []string{table.ConfineStatement(formatWriteCapture(sql), false), s.formatCursorSaving(table, cause)}
+	return []string{table.ConfineStatement(formatWriteCapture(sql), false), s.formatCursorSaving(table.OID, cause)}
 }
 
 // ListReadStatements returns statements for pgfanout.execute_bulk that save each row t of table in rowsSQL, which is the text after FROM.
@@ -64,7 +64,12 @@ func (s Saver) ListReadStatements(table *Table, rowsSQL string, cause SaveCause)
 	if s.SubscriptionID == 0 {
 		return nil
 	}
-	return []string{table.ConfineStatement(formatReadCapture("SELECT "+RowTextSQL+" FROM "+rowsSQL), false), s.formatCursorSaving(table, cause)}
+	return []string{table.ConfineStatement(formatReadCapture("SELECT "+RowTextSQL+" FROM "+rowsSQL), false), s.formatCursorSaving(table.OID, cause)}
+}
+
+// ListStagedReadStatements is ListReadStatements for rows of table that are in ColumnTable, which belongs to the applier's role.
+func (s Saver) ListStagedReadStatements(table pg.OID, rowsSQL string, cause SaveCause) []string {
+	return []string{formatReadCapture("SELECT " + RowTextSQL + " FROM " + rowsSQL), s.formatCursorSaving(table, cause)}
 }
 
 // FormatBulkExecution returns one statement that passes statements to pgfanout.execute_bulk in their order.
@@ -101,6 +106,9 @@ func (m *merge) formatOverwriteCondition() string {
 	for _, index := range m.ForeignColumns {
 		conditions = append(conditions, m.formatValueCondition([]string{m.Columns[index].name})+" AND NOT "+m.formatEquality([]int{index}))
 	}
+	if conditions != nil {
+		conditions = []string{"(" + strings.Join(conditions, " OR ") + ") AND " + m.formatUnreplacedCondition()}
+	}
 	if condition := m.formatRetiredFieldCondition(); condition != "" {
 		conditions = append(conditions, condition)
 	}
@@ -130,10 +138,15 @@ func (m *merge) listOverwriteStatements(isSameKey string) (statements []string) 
 	return append(slices.Concat(statements, m.Saver.ListReadStatements(m.Table, m.name+" t"+whereClause, SaveUnpaired)), m.ConfineStatement(reset, false))
 }
 
-// formatDeletedRowText returns RowTextSQL, or NULL for a row of Released.
-func (m *merge) formatDeletedRowText() string {
+// formatUnreplacedCondition returns the condition that nothing proves the row t to be one of Replaced.
+func (m *merge) formatUnreplacedCondition() string {
 	if m.IsPairingUnproven {
-		return RowTextSQL
+		return "true"
 	}
-	return "CASE WHEN (" + m.Released.formatCondition(m.Table) + ") IS NOT TRUE THEN " + RowTextSQL + " END"
+	return "(" + m.Replaced.formatCondition(m.Table) + ") IS NOT TRUE"
+}
+
+// formatDeletedRowText returns RowTextSQL, or NULL for a row of Replaced.
+func (m *merge) formatDeletedRowText() string {
+	return "CASE WHEN " + m.formatUnreplacedCondition() + " THEN " + RowTextSQL + " END"
 }

@@ -13,18 +13,6 @@ import (
 // The statements of this file precede a merge after the publisher has replaced a table or a partition, or after a table
 // has been outside the slice. The same key then does not prove that two rows are versions of one row.
 
-// GetSuccessionCheckSQL returns a statement that fails with cause unless rows, which are those of another table than the
-// stored ones, include every stored row that has a value in a local column. It is "" if there is nothing to check.
-func (t CopyGenerator) GetSuccessionCheckSQL(rows string, cause *failure.Error) string {
-	if len(t.localColumns) == 0 {
-		return ""
-	}
-	return t.ConfineBulkStatement(func(rows ...string) string {
-		return fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s t WHERE %s EXCEPT SELECT %s FROM %s s) missing", t.GetRaiseSQL(cause.WithTable(t.Source.Name)),
-			pg.FormatRowDigest(t.formatAllColumns("t.%[1]s")), t.name, t.formatValueCondition(t.localColumns), pg.FormatRowDigest(t.formatAllColumns("s.%[1]s::%[5]s")), rows[0])
-	}, rows)
-}
-
 // GetLocalValueCheckSQL returns a statement that fails with cause if a stored row has a value in a local column, or "".
 func (t CopyGenerator) GetLocalValueCheckSQL(cause *failure.Error) string {
 	if len(t.localColumns) == 0 {
@@ -52,7 +40,7 @@ func (t CopyGenerator) GetKeyReuseSQL(change entry.KeyChange, isForced bool) str
 	}
 	if t.Key != nil && !slices.ContainsFunc(t.Key, lacksColumn) {
 		change.Kind = entry.KeyDeleted
-		return t.GetKeyChangeSQL(change, isForced)
+		return t.GetKeyChangeSQL(change, isForced, Saver{})
 	}
 	if isForced || len(t.unpublishedColumns) == 0 {
 		return ""

@@ -25,6 +25,8 @@ const (
 	KeyRecreated
 	// KeyReleased is a KeyDeleted whose key no later row has, so that the merge can delete the row.
 	KeyReleased
+	// KeyReplaced means that the publisher has had a row with the old values of Columns in the slice at the stream's position, and has updated or deleted it since.
+	KeyReplaced
 )
 
 // KeyChange states that a transaction whose rows a copy replaces has separated rows from their keys.

@@ -30,11 +30,12 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 	}
 	for _, table := range tracker.tables {
 		table.findStoredNames(earlier)
+		table.storesSlice = table.target.WereRowsPublished(earlier, w.Publications)
 	}
 	var slice *sliceHistory
 	visitChanges := func(visit func(entry.KeyChange) error) error {
 		slice = newSliceHistory(w.Publications, tracker.tables, earlier)
-		tracker.visit = visit
+		tracker.visit, tracker.writtenKeys = visit, map[uint64]struct{}{}
 		filter := publication.NewFixedFilter(w.Publications, selected.state, slices.Collect(maps.Keys(tracker.tables)))
 		filter.TracksRows = true
 		filter.ReportRejectedChanges(earlier) // the subscriber still stores the rows of that time
@@ -71,7 +72,7 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 			err = next(entry.AppendKeyChange(nil, entry.KeyChange{Table: name, Kind: entry.KeyUnknown}))
 		}
 	}
-	if err != nil || !hasChanges && tracker.reusedKeys == nil {
+	if err != nil || !hasChanges && tracker.reusedKeys.isEmpty() {
 		return err
 	}
 	return visitChanges(func(change entry.KeyChange) error { return next(entry.AppendKeyChange(nil, change)) })

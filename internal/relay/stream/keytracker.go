@@ -16,14 +16,20 @@ import (
 	"pgfanout/internal/publication"
 )
 
-// A bloomFilter takes 16 MiB, and has about one false positive in 10^10 with a million elements.
+// A bloomFilter with more than maxExactHashCount elements takes 16 MiB, and has about one false positive in 10^10 with a million elements.
 const (
-	bloomBitCount   = 1 << 27
-	bloomProbeCount = 8
+	bloomBitCount     = 1 << 27
+	bloomProbeCount   = 8
+	maxExactHashCount = 1 << 16
 )
 
-// bloomFilter is a set of hashes with false positives. It is nil while it is empty.
-type bloomFilter []byte
+// bloomFilter is a set of hashes with false positives. The zero value is empty.
+type bloomFilter struct {
+	exactHashes map[uint64]struct{} // the first maxExactHashCount elements
+	bits        []byte              // the others
+}
+
+func (f *bloomFilter) isEmpty() bool { return f.exactHashes == nil }
 
 func getBloomBit(hash uint64, probe uint32) (index uint32, mask byte) {
 	bit := (uint32(hash) + probe*uint32(hash>>32)) % bloomBitCount
@@ -31,18 +37,28 @@ func getBloomBit(hash uint64, probe uint32) (index uint32, mask byte) {
 }
 
 func (f *bloomFilter) addHash(hash uint64) {
-	if *f == nil {
-		*f = make(bloomFilter, bloomBitCount/8)
+	if f.isEmpty() {
+		f.exactHashes = map[uint64]struct{}{}
+	}
+	if _, exists := f.exactHashes[hash]; exists || len(f.exactHashes) < maxExactHashCount {
+		f.exactHashes[hash] = struct{}{}
+		return
+	}
+	if f.bits == nil {
+		f.bits = make([]byte, bloomBitCount/8)
 	}
 	for probe := range uint32(bloomProbeCount) {
 		index, mask := getBloomBit(hash, probe)
-		(*f)[index] |= mask
+		f.bits[index] |= mask
 	}
 }
 
 func (f *bloomFilter) mayContainHash(hash uint64) bool {
+	if _, exists := f.exactHashes[hash]; exists {
+		return true
+	}
 	for probe := range uint32(bloomProbeCount) {
-		if index, mask := getBloomBit(hash, probe); *f == nil || (*f)[index]&mask == 0 {
+		if index, mask := getBloomBit(hash, probe); f.bits == nil || f.bits[index]&mask == 0 {
 			return false
 		}
 	}
@@ -57,6 +73,8 @@ type trackedTable struct {
 	storedNames []string // those of columnNames that existed at the stream's position
 	// needsReleasedKeys is as in protocol.StagedTable.
 	needsReleasedKeys bool
+	// storesSlice reports that the row filter at the stream's position has passed every row that the last one passes.
+	storesSlice bool
 	// unboundedRemovalLSN is that of the first entry that truncates or removes a partition whose rows no condition selects, or 0.
 	unboundedRemovalLSN pg.LSN
 	isUnknown           bool // see entry.KeyUnknown
@@ -125,6 +143,8 @@ type keyTracker struct {
 	visit                   func(entry.KeyChange) error
 	seed                    maphash.Seed
 	deletedKeys, reusedKeys bloomFilter
+	// writtenKeys has the hashes of the keys that the current pass has seen; see reportReplacedRow.
+	writtenKeys map[uint64]struct{}
 }
 
 func newKeyTracker(selected *selection, allStaged []protocol.StagedTables) *keyTracker {
@@ -165,6 +185,9 @@ func (t *keyTracker) observeMessage(message entry.Message) error {
 			return err
 		}
 		descriptor := t.descriptors[row.Table]
+		if err = t.reportReplacedRow(kind, descriptor, row); err != nil {
+			return err
+		}
 		if len(t.tables[descriptor.Name].columnNames) == 0 {
 			return t.releasePartitionKey(kind, descriptor, row)
 		}
@@ -247,7 +270,7 @@ func (t *keyTracker) observeRow(kind entry.MessageKind, row entry.Row) error {
 	followsUnboundedRemoval := table.followsUnboundedRemoval(t.header.LSN)
 	switch kind {
 	case entry.MessageInsert:
-		if t.deletedKeys == nil && !followsUnboundedRemoval {
+		if t.deletedKeys.isEmpty() && !followsUnboundedRemoval {
 			return nil
 		}
 		row.Old = row.New

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Promise: D6: a rewrite keeps retired values by key, and docs/schema-changes.md: those need no confirmation.
+# Promise: D6: a rewrite keeps or saves retired values, and docs/schema-changes.md: those need no confirmation.
 # Trigger: a table has a retired column, and the publisher has updated some rows. USING lower(code) then changes no key.
 #   VARIANT=generated has no USING clause: it changes the key's collation and adds a stored generated column. CONTROL=1 drops no column.
-# Expected: the rewrite follows, as under 0.3.0.
+# Expected: the rewrite follows. WAL shows neither variant's USING clause, so every value is saved with its key, and no row has another's value.
 # Actual: blocked until the operator confirms that no key was exchanged.
 # Cause: FormatInsertion (apply/ddl/refill.go) takes another physical order for an exchange, although applied UPDATEs alone cause that.
 #   hasComputedKey also ignores a new unpublished column as the cause of the rewrite.
@@ -17,5 +17,6 @@ CLAUSE="USING lower(code)"
 query_publisher "UPDATE item SET state = 1 WHERE code::int % 7 = 0" "UPDATE item SET state = 1 WHERE code::int % 3 = 0" \
   "ALTER TABLE item ALTER code TYPE text $CLAUSE" || fail_setup migration
 wait_for_subscriber 20 || record_fault "stopped at a rewrite that changes no key: $(print_status)"
-has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM item WHERE code::int = former" 20000 || record_fault "retired values have left their keys"
+expect_subscriber_rows "SELECT count(*), count(DISTINCT former) FILTER (WHERE code::int = former) FROM (SELECT code, former FROM item WHERE former IS NOT NULL
+  UNION ALL SELECT code, former FROM pgfanout.saved_rows, pgfanout.parse_saved_row(column_names, row_text, NULL::item)) versions" "20000|20000"
 exit_with_result
