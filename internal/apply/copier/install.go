@@ -245,7 +245,11 @@ func (r *Result) listMergeStatements(table *stagedTable, destination *target.Tab
 func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	table := r.tables[index]
 	rows := table.staging.GetTableName().Quote()
+	check := ""
 	if table.destination == nil {
+		if sql := target.NewCopyGenerator(destination).GetConversionCheckSQL(rows); sql != "" {
+			check = "PERFORM pgfanout.execute_bulk(" + pg.QuoteLiteral(sql) + "); "
+		}
 		rows = target.NewCopyGenerator(destination).GetConversionSQL(rows)
 	}
 	var merge strings.Builder
@@ -266,7 +270,7 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 			insertCall = "insert_and_rebuild(" + getRegclassSQL(table.source.Name) + ", " + insert + ")"
 		}
 	}
-	return getBlockSQL(fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF %t OR %s THEN %s ELSE PERFORM pgfanout.%s; END IF; %s",
+	return getBlockSQL(check + fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF %t OR %s THEN %s ELSE PERFORM pgfanout.%s; END IF; %s",
 		getRegclassSQL(table.source.Name), table.model.OID, table.hasKeyChanges, destination.ConfineCondition("EXISTS (SELECT FROM "+destination.GetSQLName()+")"),
 		merge.String(), insertCall, finish))
 }

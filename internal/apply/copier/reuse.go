@@ -8,7 +8,6 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
@@ -126,7 +125,7 @@ func (t *stagedTable) listColumnStatements(staging *store.Staging) []string {
 	}
 	for _, column := range t.source.Columns {
 		switch index, value := earlier.FindColumnByNumber(column.Number), t.plan.AddedValues[column.Number]; {
-		case index < 0 && (value == nil || !value.IsNull && datum.ContainsType(column.Type, datum.NameOID)): // a default would truncate a name
+		case index < 0 && value == nil:
 			return nil
 		case index < 0 && value.IsNull:
 			assignments = append(assignments, alter+" ADD COLUMN "+target.FormatUnmappedColumn(column))

@@ -10,6 +10,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -59,9 +60,9 @@ func FormatUnmappedColumn(column schema.Column) string {
 	return pg.QuoteIdentifier(column.Name) + " " + pg.QuoteIdentifier("pg_catalog", typeName)
 }
 
-// isStagedAsText reports whether the output function of a built-in type, or of its elements, would change the relay's text.
+// isStagedAsText reports whether a built-in type, or that of its elements, would change the relay's text.
 func isStagedAsText(builtIn *schema.Type) bool {
-	return slices.Contains([]pg.OID{datum.TimestamptzOID, datum.XMLOID}, builtIn.OID) || builtIn.Element != nil && isStagedAsText(builtIn.Element)
+	return slices.Contains([]pg.OID{datum.TimestamptzOID, datum.XMLOID, datum.NameOID}, builtIn.OID) || builtIn.Element != nil && isStagedAsText(builtIn.Element)
 }
 
 // GetConversionSQL returns the rows of a table from GetUnmappedStagingSQL with the subscriber's types.
@@ -77,6 +78,27 @@ func (t CopyGenerator) GetConversionSQL(name string) string {
 		values[index] = column.columnType.retiredFields.formatPadding(value) + "::" + column.baseType + " AS " + column.name
 	}
 	return "(SELECT " + strings.Join(values, ", ") + " FROM " + name + ")"
+}
+
+// GetConversionCheckSQL returns a statement that fails if GetConversionSQL would truncate a value of type name, or "".
+// Only a text that has grown by the conversion of its encoding can be affected. It then prints differently.
+func (t CopyGenerator) GetConversionCheckSQL(name string) string {
+	var conditions, columnNames []string
+	for index := range t.Columns {
+		column := &t.Columns[index]
+		if slices.ContainsFunc(column.columnType.checkedTypes, func(checked *typeNode) bool { return checked.OID == datum.NameOID }) {
+			columnNames = append(columnNames, column.name)
+			conditions = append(conditions, fmt.Sprintf("CASE WHEN pg_catalog.octet_length(%[1]s) > greatest(%[2]d, pg_catalog.char_length(%[1]s)) "+
+				"THEN pg_catalog.concat(%[1]s::%[3]s) <> %[1]s END", column.columnType.retiredFields.formatPadding(column.name+"::pg_catalog.text"), maxNameSize, column.baseType))
+		}
+	}
+	if conditions == nil {
+		return ""
+	}
+	cause := failure.New(failure.CodeUnsupportedType, "a value of type name in column %s exceeds %d bytes in the subscriber's encoding; %s",
+		strings.Join(columnNames, " or "), maxNameSize, nameRemedy).WithTable(t.Source.Name)
+	return t.ConfineBulkStatement(func(rows ...string) string { return "SELECT " + t.GetRaiseSQL(cause) + " FROM " + rows[0] + " s" },
+		"(SELECT true AS is_truncated FROM "+name+" WHERE "+strings.Join(conditions, " OR ")+")")
 }
 
 // GetKeyTableSQL returns the statement that creates a table for values of the given columns.
