@@ -50,3 +50,19 @@ From 0.2.0, whose log has the keys, all its variants passed without a fix.
 
 In the fourth, 0.1.0 had already decoded the `CREATE TABLE`, without the bound, and no query can see the bound before the commit. That PREPARE now omits the table's rows,
 and the existing path reads the bound at the verdict and copies the table. I first logged it without any schema, as 0.1.0 would have; the entry was then empty, and the subscriber lacked the GID.
+
+## Independent test
+
+A model that had not written these mechanisms upgraded from 0.4.0 with an ordinary applier role and a transaction in doubt. An undamaged hierarchy with `INHERIT` and `NO INHERIT` in its backlog did not stop,
+although `check` warned of the link whose removal was in that backlog. A parent that had entered after its children stopped once, and the repair SQL worked. The comparison now also covers a provided child of a
+parent that the applier has created; see [entering links](entering-inheritance-links.md).
+
+`adopt` with a subscription's credential, under load, accepted a backlog with an unrelated rename and with the rename of a partition, and refused an exchange of columns.
+
+The size check of `name` held for the stream, `repair` and added columns, from LATIN1, EUC_KR and UTF8. It was wrong for a staging table without the subscriber's types, which a created table and most later copies have:
+
+- A `name` in a composite type or in an array of domains was staged as text, and the installation truncated it silently.
+- A plain `name` was staged as `name`, so the copy stopped even after the advised change to `text`. That change itself causes a copy.
+
+Every `name` is now staged as text, and the installation fails if a long non-ASCII value prints differently in the subscriber's type. A check in the applier was rejected, because
+it cannot know which type the column will have at the installation. The comparison can stop falsely at a composite value that also has a `timestamptz`, between two encodings and outside UTC.

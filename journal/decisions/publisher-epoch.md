@@ -41,3 +41,12 @@ that of a streaming relay has replaced.
 abandoned timeline, and a reversal of the choice. Without the subscriber's timeline in `resync`, all four fail. Without the selection of relays, `isolated`
 copies the abandoned rows. My first version of `isolated` passed without the subscriber's epoch, because an applier tries the other relay before it accepts a
 loss; it now also stops that relay, and fails without the epoch.
+
+## Independent test
+
+A model that had not written the epoch ran three subscriptions, two relays and the publisher's minimal role, with transactions prepared before and after the failover.
+It abandoned the successor while one relay was down, and then started both again. The subscription without an abandoned commit continued without a copy, and kept its prepared transaction.
+A restart, a failover that repeated the abandoned timeline while the abandoned server ran, and a later `resync` neither stopped a subscription nor raised the epoch. It found no fault.
+
+In that run the only running relay rebuilt its data after the choice, and waited for its peer. After a disk snapshot of the newly promoted standby was restored, every subscription was lost,
+because that server lacked the WAL of the relays' checkpoints. Both stops are explicit, and release 0.4.0 also waited for the peer.

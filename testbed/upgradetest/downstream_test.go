@@ -9,8 +9,10 @@ import (
 func testUpgradeBesideDownstreamSlot(t *testing.T, c *cluster) {
 	c.subscriber.MustExec(t, "CREATE PUBLICATION downstream FOR ALL TABLES")
 	c.subscriber.MustExec(t, "SELECT pg_create_logical_replication_slot('downstream', 'pgoutput')")
-	const countSQL = "SELECT count(*) FROM pg_tables WHERE schemaname = 'pgfanout'"
-	expectedCount := c.subscriber.MustQueryText(t, countSQL)
+	const digestSQL = `SELECT md5(string_agg(definition, ',' ORDER BY definition)) FROM (
+		SELECT concat(relname, '.', attname) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relnamespace = 'pgfanout'::regnamespace AND relkind = 'r'
+		UNION ALL SELECT concat(proname, prosrc) FROM pg_proc WHERE pronamespace = 'pgfanout'::regnamespace) objects (definition)`
+	expectedDigest := c.subscriber.MustQueryText(t, digestSQL)
 	c.upgradeDaemons(t)
 	if status := c.RequireState(t, "warehouse", "blocked"); !strings.Contains(status.Error, "FOR ALL TABLES") {
 		t.Fatalf("expected an error about the publication, actual %q", status.Error)
@@ -18,8 +20,8 @@ func testUpgradeBesideDownstreamSlot(t *testing.T, c *cluster) {
 	if result, err := c.RunCommand(t.Context(), "resync", "warehouse", "--table", "public.orders"); err != nil || result.ExitCode == 0 {
 		t.Errorf("resync: expected a refusal, actual %+v, error %v", result, err)
 	}
-	if count := c.subscriber.MustQueryText(t, countSQL); count != expectedCount {
-		t.Fatalf("expected no migration and %s tables in the schema pgfanout, actual %s", expectedCount, count)
+	if digest := c.subscriber.MustQueryText(t, digestSQL); digest != expectedDigest {
+		t.Fatalf("digest of the columns and functions in the schema pgfanout: expected %s without a migration, actual %s", expectedDigest, digest)
 	}
 	c.subscriber.MustExec(t, "DROP PUBLICATION downstream; CREATE PUBLICATION downstream FOR TABLES IN SCHEMA public")
 	c.requireEqualWithoutCopy(t)

@@ -75,7 +75,7 @@ func compareLinks(targets []schema.TableChange, tables []store.InheritingTable, 
 		// --create-tables does not link a child that lacks a column of its parent.
 		for _, link := range target.Inheritance {
 			if parent := byName[link.Parent]; parent != nil && link.State == schema.LinkAdded &&
-				(child.IsCreated || parent.HasChildren) && !child.WasFollowed && !slices.Contains(child.ParentOIDs, parent.OID) {
+				(child.IsCreated || parent.IsCreated || parent.HasChildren) && !child.WasFollowed && !slices.Contains(child.ParentOIDs, parent.OID) {
 				missing = append(missing, Difference{Child: child.TableName, Parent: parent.TableName, IsMissing: true})
 			}
 		}

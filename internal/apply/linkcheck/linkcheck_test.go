@@ -14,9 +14,9 @@ func TestOnlyLinksThatTheApplierWouldFollowDiffer(t *testing.T) {
 	parentName, childName := schema.TableName{Namespace: "s", Name: "parent"}, schema.TableName{Namespace: "s", Name: "child"}
 	const inherit, noInherit = `ALTER TABLE "s"."child" INHERIT "s"."parent"`, `ALTER TABLE "s"."child" NO INHERIT "s"."parent"`
 	for name, test := range map[string]struct {
-		isPublisherLinked, isPartiallyPublished, keepsPartitions, hasSibling bool
-		child                                                                store.InheritingTable
-		expected                                                             string
+		isPublisherLinked, isPartiallyPublished, keepsPartitions, hasSibling, isParentCreated bool
+		child                                                                                 store.InheritingTable
+		expected                                                                              string
 	}{
 		"equal link":                 {isPublisherLinked: true, child: store.InheritingTable{ParentOIDs: []pg.OID{1}, IsCreated: true}},
 		"extra link":                 {child: store.InheritingTable{ParentOIDs: []pg.OID{1}}, expected: noInherit},
@@ -26,6 +26,7 @@ func TestOnlyLinksThatTheApplierWouldFollowDiffer(t *testing.T) {
 		"independent tables":         {isPublisherLinked: true},
 		"created child":              {isPublisherLinked: true, child: store.InheritingTable{IsCreated: true}, expected: inherit},
 		"child with linked siblings": {isPublisherLinked: true, hasSibling: true, expected: inherit},
+		"created parent":             {isPublisherLinked: true, isParentCreated: true, expected: inherit},
 		"separated child":            {isPublisherLinked: true, child: store.InheritingTable{IsCreated: true, WasFollowed: true}},
 	} {
 		target := schema.TableChange{After: &schema.SliceTable{Table: &schema.Table{Name: childName}}, IsFullyPublished: !test.isPartiallyPublished}
@@ -34,7 +35,7 @@ func TestOnlyLinksThatTheApplierWouldFollowDiffer(t *testing.T) {
 		}
 		test.child.OID, test.child.TableName = 2, childName
 		var statements []string
-		for _, difference := range compareLinks([]schema.TableChange{target}, []store.InheritingTable{{OID: 1, TableName: parentName, HasChildren: test.hasSibling}, test.child}, test.keepsPartitions) {
+		for _, difference := range compareLinks([]schema.TableChange{target}, []store.InheritingTable{{OID: 1, TableName: parentName, HasChildren: test.hasSibling, IsCreated: test.isParentCreated}, test.child}, test.keepsPartitions) {
 			statements = append(statements, difference.FormatSQL())
 		}
 		if actual := strings.Join(statements, "; "); actual != test.expected {

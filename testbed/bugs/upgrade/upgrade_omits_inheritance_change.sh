@@ -42,5 +42,7 @@ if wait_for_subscriber 20; then
   expected=$(query_publisher "SELECT array_agg(id ORDER BY id) FROM parent") actual=$(query_subscriber "SELECT array_agg(id ORDER BY id) FROM parent")
   "$PGFANOUT" verify >verify.log 2>&1; verify_exit_code=$?
   [ "$actual" = "$expected" ] || record_fault "table parent: expected '$expected', actual '$actual'; verify exits with $verify_exit_code"
+else
+  record_fault "the subscription does not continue after the upgrade: $(print_status)"
 fi
 exit_with_result
