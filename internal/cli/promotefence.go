@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/writefence"
 	"pgfanout/internal/config"
+	"pgfanout/internal/publication"
 )
 
 const (
@@ -50,11 +51,12 @@ func (p *promotion) waitForQuietPeriod(ctx context.Context, state *order.State) 
 }
 
 func (p *promotion) planWriteFence(ctx context.Context) (*writefence.Plan, error) {
-	targets, err := p.publisher.ResolveTargets(p.subscription)
+	names, err := publication.EncodeNames(p.publisher.State, p.subscription.Publications)
 	if err != nil {
 		return nil, err
 	}
-	return writefence.NewPlan(ctx, p.publisher.Conn, writefence.Name(p.subscription.Name), targets)
+	state := publication.ViewState(p.publisher.State, names, p.subscription.KeepsPartitions())
+	return writefence.NewPlan(ctx, p.publisher.Conn, writefence.Name(p.subscription.Name), state, names)
 }
 
 func (p *promotion) printWriteFence(ctx context.Context) (err error) {

@@ -133,3 +133,37 @@ func TestForcedPromotionLeavesThePublisherWritable(t *testing.T) {
 	requireCommand(t, top, "promote replica --force", 0, "no write fence")
 	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
 }
+
+func TestPromoteFencesLaterPartitionsOfPublishedParents(t *testing.T) {
+	t.Parallel()
+	options := newOptions(`CREATE TABLE event (day int PRIMARY KEY) PARTITION BY RANGE (day); CREATE TABLE event_1 PARTITION OF event FOR VALUES FROM (0) TO (10);
+		CREATE TABLE recent PARTITION OF event FOR VALUES FROM (10) TO (20) PARTITION BY LIST (day); CREATE TABLE recent_10 PARTITION OF recent FOR VALUES IN (10);
+		CREATE TABLE empty (day int PRIMARY KEY) PARTITION BY LIST (day);
+		CREATE TABLE dock (region int PRIMARY KEY) PARTITION BY LIST (region); CREATE TABLE dock_1 PARTITION OF dock FOR VALUES IN (1)`)
+	options.PublisherSQL = `INSERT INTO event VALUES (1), (10);
+		CREATE PUBLICATION everything FOR TABLE recent, empty, dock_1; CREATE PUBLICATION inserts FOR TABLE event WITH (publish = 'insert')`
+	options.Subscriptions[0].Publications = []string{"everything", "inserts"}
+	top := topology.StartForTest(t, options)
+	top.Publisher.MustExec(t, requireCommand(t, top, "promote replica --print-fence", 0))
+	expectedOID := top.Publisher.MustQueryText(t, "SELECT 'pgfanout.write_fence_replica'::regproc::oid")
+	requireCommand(t, top, "promote replica", 0, "the publisher rejects writes of its slice")
+	waitForValue(t, top.Publisher, "SELECT 'pgfanout.write_fence_replica'::regproc::oid", expectedOID)
+	top.Publisher.MustExec(t, `CREATE TABLE event_2 PARTITION OF event FOR VALUES FROM (20) TO (30); CREATE TABLE recent_11 PARTITION OF recent FOR VALUES IN (11);
+		CREATE TABLE empty_1 PARTITION OF empty DEFAULT; CREATE TABLE dock_2 PARTITION OF dock FOR VALUES IN (2)`)
+	requireFenced(t, top, "INSERT INTO event VALUES (2)", "INSERT INTO event VALUES (20)", "INSERT INTO recent_11 VALUES (11)", "INSERT INTO empty VALUES (1)",
+		"DELETE FROM recent_10", "TRUNCATE recent_10", "INSERT INTO dock VALUES (1)")
+	top.Publisher.MustExec(t, "DELETE FROM event_1; INSERT INTO dock VALUES (2)")
+}
+
+// A dump of the publisher contains its write fence.
+func TestCheckReportsAFenceOnTheSubscriber(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newOptions(itemSchema))
+	top.Subscribers[0].MustExec(t, requireCommand(t, top, "promote replica --print-fence", 0))
+	const dropSQL = `DROP FUNCTION IF EXISTS "pgfanout"."write_fence_replica" CASCADE`
+	requireCommand(t, top, "check", 0, "the subscriber has a write fence", "run on the subscriber: "+dropSQL)
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
+	top.RequireState(t, "replica", "blocked")
+	top.Subscribers[0].MustExec(t, dropSQL)
+	top.RequireConverged(t)
+}

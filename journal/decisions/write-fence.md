@@ -52,3 +52,15 @@ Creating the function empty and arming it last was considered: a transaction tha
 - `--force` creates no fence. Its users include those who split off a copy while the publisher continues.
 - Unpublished actions stay permitted, such as the publisher's deletes behind an insert-only archive.
 - A table that enters the publications after the promotion has no fence. It never was part of the promoted database.
+
+## Independent test
+
+A model that had not written the fence promoted one freight region beside two others and `analytics`, under load with prepared transactions. Nothing failed or was copied.
+It also ran the printed SQL under load on PostgreSQL 15 for the minimal role, ended `promote` with SIGTERM and SIGKILL between two tables, and ran `resync --force`, a second promotion, and `uninstall` beside a dropped subscription.
+After SIGKILL a partial fence rejects writes while the subscription streams; the error and `check` name the remedy, and the next `promote` completes it.
+
+| Found | Change |
+|---|---|
+| Without `publish_via_partition_root`, only the existing leaves had triggers. A job that creates its next partition and writes through the parent lost those rows silently. | The row triggers of an action are on the highest parent that publishes it. |
+| A subscriber from `pg_dump --schema-only` of the fenced publisher stopped in its copy. `check` did not report that fence, and the manual ran the hint on the publisher. | `check` reports it, and the hint names the database. A fence that tests its cluster's identifier would vanish in `pg_upgrade`, so it was not built. |
+| `commands/promote_waits_after_its_checks.sh` had to observe a query and stop the process within 3 s. | The publisher blocks that query until the script continues. |

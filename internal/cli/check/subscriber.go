@@ -62,7 +62,7 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 	}
 	c.checkSharedCluster(s)
 	c.subscribers = append(c.subscribers, s)
-	if err := errors.Join(c.checkCycle(ctx, conn, s), c.checkSubscriberTables(ctx, conn, s), c.checkInheritance(ctx, conn, s)); err != nil {
+	if err := errors.Join(c.checkCycle(ctx, conn, s), c.checkSubscriberTables(ctx, conn, s), c.checkInheritance(ctx, conn, s), c.checkSubscriberFences(ctx, conn)); err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("PostgreSQL %d, database %s, tables: %d%s",

@@ -27,3 +27,13 @@ func (c *checker) checkWriteFences(ctx context.Context, conn *pgx.Conn) error {
 	}
 	return err
 }
+
+// checkSubscriberFences reports the write fences that a subscriber has from a dump or backup of the publisher, or as a former publisher.
+func (c *checker) checkSubscriberFences(ctx context.Context, conn *pgx.Conn) error {
+	names, err := writefence.List(ctx, conn)
+	for _, name := range names {
+		c.addFinding(SeverityWarning, fmt.Sprintf("the subscriber has a write fence of subscription %s, which also rejects copied and replicated rows of that slice", name),
+			"run on the subscriber: "+name.GetDropSQL())
+	}
+	return err
+}

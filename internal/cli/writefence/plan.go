@@ -27,28 +27,35 @@ type Plan struct {
 	triggerCount int      // likewise
 }
 
-// NewPlan reads the row filters of targets through conn, a connection to the publisher.
-func NewPlan(ctx context.Context, conn *pgx.Conn, name Name, targets []publication.Table) (*Plan, error) {
+// NewPlan takes the arguments of publication.ResolveSlice. It reads the row filters through conn, a connection to the publisher.
+func NewPlan(ctx context.Context, conn *pgx.Conn, name Name, state *schema.State, publications []string) (*Plan, error) {
+	targets, err := publication.ResolveSlice(state, publications)
+	if err != nil {
+		return nil, err
+	}
 	plan := &Plan{name: name}
+	for _, parent := range publication.ListParentWrites(state, publications) {
+		plan.addTable(parent.Table, true, parent.Actions, publication.Writes{RowCondition: "true"})
+	}
 	return plan, pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "SET LOCAL quote_all_identifiers = on"); err != nil { // for qualifyColumns
 			return err
 		}
-		for index := range targets {
-			writes, err := targets[index].DescribeWrites(ctx, conn)
+		for _, target := range targets {
+			writes, err := target.DescribeWrites(ctx, conn, publications)
 			if err != nil {
 				return err
 			}
-			plan.addTarget(&targets[index], writes)
+			plan.addTable(target.Table, target.IsPartitioned, target.Actions&^writes.ParentActions, writes)
 		}
 		return nil
 	})
 }
 
-// addTarget puts the row triggers on the target, so that its later partitions inherit them. They fire after the row's
-// change, because a BEFORE trigger can alter the row. An UPDATE that moves a row to another partition fires those of
-// DELETE and INSERT.
-func (p *Plan) addTarget(target *publication.Table, writes publication.Writes) {
+// addTable adds the step of a target or a published parent, whose present and later partitions inherit the row triggers.
+// Those fire after the row's change, because a BEFORE trigger can alter the row. An UPDATE that moves a row to another
+// partition fires those of DELETE and INSERT.
+func (p *Plan) addTable(target *schema.Table, isPartitioned bool, actions schema.Action, writes publication.Writes) {
 	var statements []string
 	addTrigger := func(table *schema.Table, event, level string) {
 		trigger := pg.QuoteIdentifier("pgfanout_" + string(p.name) + "_" + strings.ToLower(event))
@@ -67,19 +74,19 @@ func (p *Plan) addTarget(target *publication.Table, writes publication.Writes) {
 		{schema.ActionUpdate, "UPDATE", oldCondition + " OR " + newCondition},
 		{schema.ActionDelete, "DELETE", oldCondition},
 	} {
-		if target.Actions&trigger.action != 0 {
-			addTrigger(target.Table, trigger.event, "ROW WHEN ("+trigger.condition+")")
+		if actions&trigger.action != 0 {
+			addTrigger(target, trigger.event, "ROW WHEN ("+trigger.condition+")")
 		}
 	}
 	for _, source := range writes.TruncatedSources {
 		addTrigger(source, "TRUNCATE", "STATEMENT")
 	}
-	lockedTable := target.Table.Name.Quote()
-	if !target.IsPartitioned {
+	lockedTable := target.Name.Quote()
+	if !isPartitioned {
 		lockedTable = "ONLY " + lockedTable
 	}
 	if len(statements) > 0 {
-		p.tableSteps = append(p.tableSteps, newLockingStep([]pg.OID{target.Table.OID}, false, "LOCK "+lockedTable+" IN SHARE ROW EXCLUSIVE MODE", statements...))
+		p.tableSteps = append(p.tableSteps, newLockingStep([]pg.OID{target.OID}, false, "LOCK "+lockedTable+" IN SHARE ROW EXCLUSIVE MODE", statements...))
 	}
 }
 
@@ -107,7 +114,7 @@ func (p *Plan) formatBody() string {
     RAISE read_only_sql_transaction USING
         MESSAGE = pg_catalog.format('cannot execute %%s on table %%I.%%I, because subscriber %s has been promoted', TG_OP, TG_TABLE_SCHEMA, TG_TABLE_NAME),
         DETAIL = 'The change would never reach the promoted database, which now takes the writes of these rows.',
-        HINT = 'To permit such writes again, run: %s';
+        HINT = 'To permit such writes again, run in this database: %s';
 END`, digest.Sum(nil), p.name, p.name.GetDropSQL())
 }
 

@@ -10,15 +10,18 @@ query_both "CREATE SEQUENCE ticket"
 query_publisher "CREATE TABLE parcel (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE parcel"
 start_replication
 ! is_control || query_publisher "SELECT nextval('ticket')"
+# promote reads the publisher's clock at the start of that wait. That query blocks until the file "released" exists, however slow this script is.
+is_control || set_up_publisher "ALTER FUNCTION clock_timestamp RENAME TO read_clock; SET allow_system_table_mods = on" \
+  "CREATE FUNCTION pg_catalog.clock_timestamp() RETURNS timestamptz LANGUAGE plpgsql AS \$\$ BEGIN
+    WHILE current_query() = 'SELECT pg_catalog.clock_timestamp()' AND (pg_stat_file('released', true)).size IS NULL LOOP PERFORM pg_sleep(0.05); END LOOP;
+    RETURN read_clock(); END \$\$"
 query_publisher "INSERT INTO parcel VALUES (1)"
 "$PGFANOUT" promote s & promote_pid=$!
 if ! is_control; then
-  # promote reads the publisher's clock at the start of that wait. It is stopped there, however slow this script is.
   wait_until 30 has_result "$PUBLISHER_PORT" "SELECT count(*) FROM pg_stat_activity WHERE query = 'SELECT pg_catalog.clock_timestamp()'" 1 || fail_setup "the wait"
-  kill -STOP "$promote_pid"
   query_publisher "SELECT nextval('ticket')"
   has_state streaming || record_fault "the subscription is not streaming: $(print_status)"
-  kill -CONT "$promote_pid"
+  touch publisher/released
 fi
 wait "$promote_pid" || record_fault "promote failed"
 has_result "$SUBSCRIBER_PORT" "SELECT nextval('ticket')" 2 || record_fault "the subscriber repeats a value"
