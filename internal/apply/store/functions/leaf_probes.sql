@@ -1,9 +1,18 @@
 -- These functions examine one leaf: an ordinary table or a leaf partition. They neither wait for a lock nor keep one.
 
--- Whether the leaf's file has a block, or NULL if it is locked. Even an uncommitted row needs a block.
+-- The condition sqlconn.IsHypertableSQL.
+CREATE OR REPLACE FUNCTION pgfanout.is_hypertable(leaf oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_extension WHERE extname = 'timescaledb') THEN RETURN false; END IF;
+    RETURN EXISTS (SELECT FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+        JOIN _timescaledb_catalog.hypertable ON (schema_name, table_name) = (nspname, relname) WHERE c.oid = leaf);
+END $$;
+
+-- Whether the leaf's file has a block, or NULL if it is locked. Even an uncommitted row needs a block. A hypertable
+-- always counts as filled: its rows are in chunks, and a TRUNCATE replaces its own empty file too.
 CREATE OR REPLACE FUNCTION pgfanout.has_blocks(leaf oid) RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 BEGIN
-    RETURN pg_catalog.pg_relation_size(leaf) > 0;
+    RETURN pg_catalog.pg_relation_size(leaf) > 0 OR pgfanout.is_hypertable(leaf);
 EXCEPTION WHEN lock_not_available THEN
     RETURN NULL;
 END $$;
