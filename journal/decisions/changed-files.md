@@ -58,6 +58,7 @@ a failover, parallel, data-only and incomplete restores, a dump of 0.4.0, and `p
 | The copy that `adopt --lsn` schedules for a table with later changes never ran, which left wrong rows. | The check recognized its own pending copies by their mode and LSN, and canceled this one. | `IsCancelable` is stored with a pending copy. Those of earlier releases lack it. |
 | Behind a small pool, a failed copy held the stream, and `accept_table` had no effect. | The pause had changed that mode. | The same (`failed_automatic_copy_holds_stream.sh`) |
 | `ALTER id TYPE bigint` on the subscriber and then on the publisher stopped a table with local values, unlike in 0.4.0. | The publisher's rewrite joined the pending copy, which cannot pair rows across a conversion. | An entry that would hold the stream cancels the automatic copies, and they start again after it. |
+| `VACUUM FULL` of the database made the subscription `blocked` for a moment, 8 times in 95 runs, and 9 times in 103 with 0.4.0. | `protect_tables` read the catalogs with a `lock_timeout` of 1 ms. | Only its `CREATE TRIGGER` has that timeout. One such failure in 101 runs remains, in another function with that timeout; the applier retries by itself. |
 
 As the limits predict, `VACUUM FULL` caused the copy of a counter and of a queue, all of whose rows were recent, and a restore caused that of a table whose only row was in doubt.
 `pg_repack` causes none if a check falls between its own copy and its exchange of the files, because its rows then precede the horizon.

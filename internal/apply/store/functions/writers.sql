@@ -8,17 +8,21 @@ BEGIN
     RETURN NULL;
 END $$;
 
--- Gives the tables that trigger. It omits one that a prepared transaction locks, until the next call.
-CREATE OR REPLACE FUNCTION pgfanout.protect_tables(names text[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+-- Gives a table that trigger, unless it is locked, as by a prepared transaction.
+CREATE OR REPLACE FUNCTION pgfanout.protect_table(unprotected regclass) RETURNS void LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+BEGIN
+    EXECUTE format('CREATE OR REPLACE TRIGGER require_applier_role BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION pgfanout.require_applier_role()', unprotected);
+EXCEPTION WHEN lock_not_available THEN
+END $$;
+
+-- Calls protect_table for each table that lacks the trigger. Its own query waits for a catalog that VACUUM FULL locks.
+CREATE OR REPLACE FUNCTION pgfanout.protect_tables(names text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     unprotected regclass;
 BEGIN
     FOR unprotected IN SELECT c.oid FROM unnest(names) name JOIN pg_class c ON c.oid = to_regclass(name)
         WHERE pg_has_role(relowner, 'USAGE') AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'require_applier_role')
     LOOP
-        BEGIN
-            EXECUTE format('CREATE OR REPLACE TRIGGER require_applier_role BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION pgfanout.require_applier_role()', unprotected);
-        EXCEPTION WHEN lock_not_available THEN
-        END;
+        PERFORM pgfanout.protect_table(unprotected);
     END LOOP;
 END $$;
