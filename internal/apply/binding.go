@@ -42,18 +42,30 @@ func (w *entryWriter) runBinder(step func(*tableBinder) error) error {
 		for _, parent := range w.schema.parents {
 			addExpected(parent.change)
 		}
-		for _, message := range w.copy.staged.ListDefinitions(true) {
-			changes, err := entry.ParseSchemaChange(message)
-			if err != nil {
-				return err
-			}
-			for _, change := range changes {
-				b.copied[change.After.Table.Name] = &change
-				addExpected(&change)
-			}
+		changes, err := w.listCopiedChanges()
+		if err != nil {
+			return err
+		}
+		for _, change := range changes {
+			b.copied[change.After.Table.Name] = change
+			addExpected(change)
 		}
 		return step(b)
 	})
+}
+
+// listCopiedChanges returns the definitions of the tables of a Copy entry.
+func (w *entryWriter) listCopiedChanges() (copied []*schema.TableChange, _ error) {
+	for _, message := range w.copy.staged.ListDefinitions(true) {
+		changes, err := entry.ParseSchemaChange(message)
+		if err != nil {
+			return nil, err
+		}
+		for index := range changes {
+			copied = append(copied, &changes[index])
+		}
+	}
+	return copied, nil
 }
 
 // bindTables follows the DDL of a Copy entry, and precedes the installation of its rows.

@@ -141,6 +141,7 @@ func (e *ddlRunner) readColumnHistories(catalog *ddl.Catalog) error {
 	histories, err := e.store.ReadColumnHistories(e.sessionContext, oids)
 	for _, table := range catalog.Tables {
 		table.HasUnverifiedRecords = histories[store.ColumnID{Table: table.OID}].HasMarker(store.MarkerUnverified)
+		table.HasAdoptedRecords = histories[store.ColumnID{Table: table.OID}].HasMarker(store.MarkerAdopted)
 		table.ReorderedOIDs = slices.DeleteFunc(append([]pg.OID{table.OID}, table.AncestorOIDs...), func(oid pg.OID) bool {
 			return !histories[store.ColumnID{Table: oid}].HasMarker(store.MarkerReordered)
 		})
@@ -148,6 +149,7 @@ func (e *ddlRunner) readColumnHistories(catalog *ddl.Catalog) error {
 			column := &table.Columns[index]
 			column.ColumnHistory = histories[column.GetOwnerColumnID()]
 			column.ConfirmedExpressions = histories[store.ColumnID{Table: column.OwnerOID}].ConfirmedExpressions
+			column.WasUnlisted = histories[store.ColumnID{Table: table.OID}].HasUnlistedColumn(column.Number)
 			column.IsCreatedInOwner = column.IsCreated
 			column.IsCreated = histories[store.ColumnID{Table: table.OID, Number: column.Number}].IsCreated
 		}

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"slices"
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
@@ -43,21 +44,35 @@ func requireNoShiftedColumn(table *ddl.Table, version *schema.Table) error {
 		WithTable(table.Name).WithColumn(column.Name).WithRepairSQL(store.GetUnbindingSQL(table.OID))
 }
 
-// requireNoRepeatedRename refuses to rename a column that an object reads, if an operator may have made that rename in a table that a restore has left unbound.
-// A copy corrects the rows after a repeated rename, but no view.
+// requireNoRepeatedRename refuses to rename a column that an object reads, if an operator may have made that rename before an adoption,
+// or in a table that a restore has left unbound. A copy corrects the rows after a repeated rename, but no view.
 func (e columnEditor) requireNoRepeatedRename(change *schema.TableChange, table *ddl.Table) error {
-	if table == nil || len(table.ReorderedOIDs) == 0 {
+	if table == nil {
 		return nil
 	}
-	name, readers, err := e.findReadColumn(table, ddl.ListRenamedColumns(change))
+	cause := "the subscriber's columns were renamed or replaced around its dump and restore"
+	var removals []string
+	for _, oid := range table.ReorderedOIDs {
+		removals = append(removals, store.GetMarkerRemovalSQL(oid, store.MarkerReordered))
+	}
+	formerNames := ddl.ListRenamedColumns(change)
+	// A subscriber that had made the renames would lack each former name that the publisher has not used again.
+	if table.HasAdoptedRecords && !slices.ContainsFunc(formerNames, func(name string) bool { return change.After.Table.FindColumn(name) < 0 }) {
+		if isAmbiguous, err := e.hasAmbiguousRenames(change, table); err != nil {
+			return err
+		} else if isAmbiguous {
+			cause = "the subscriber may have exchanged the same names before its adoption"
+			removals = append(removals, store.GetMarkerRemovalSQL(table.OID, store.MarkerAdopted))
+		}
+	}
+	if len(removals) == 0 {
+		return nil
+	}
+	name, readers, err := e.findReadColumn(table, formerNames)
 	if name == "" {
 		return err
 	}
-	statements := []string{e.store.ID.GetColumnResetSQL(table.OID)}
-	for _, oid := range table.ReorderedOIDs {
-		statements = append(statements, store.GetMarkerRemovalSQL(oid, store.MarkerReordered))
-	}
-	return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed it, the subscriber's columns were renamed or replaced around its dump and restore, "+
-		"and these objects read it: %s; undo the renames that the subscription has yet to apply, and then run: %s", strings.Join(readers, ", "), strings.Join(statements, "; ")).
-		WithTable(table.Name).WithColumn(name)
+	return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed it, %s, and these objects read it: %s; "+
+		"undo the renames that the subscription has yet to apply, and then run: %s; %s",
+		cause, strings.Join(readers, ", "), e.store.ID.GetColumnResetSQL(table.OID), strings.Join(removals, "; ")).WithTable(table.Name).WithColumn(name)
 }

@@ -39,6 +39,7 @@ type ddlRunner struct {
 	listUnresolved    func() []pg.LSN // the Prepare entries below the position that await their verdicts
 	listSliceTables   func() ([]protocol.TableOrigins, error)
 	listTargets       func(context.Context, pg.LSN, ...[]byte) (map[schema.TableName]bool, error)
+	listCopiedChanges func() ([]*schema.TableChange, error) // only for a Copy entry
 
 	changes []*schema.TableChange
 	catalog *ddl.Catalog // of changes; nil after a statement
@@ -54,6 +55,7 @@ func newDDLRunner(w *entryWriter, changes ...*schema.TableChange) *ddlRunner {
 		controlConnection: w.controlConnection, outerConnection: w.tables.controlConnection,
 		header: w.header, info: w.info, schema: &w.schema, logger: w.logger, mode: w.schema.subscription.GetSchemaChanges(),
 		discardModels: w.discardModels, recordPendingCopy: w.recordPendingCopy, getSettings: w.sequencer.GetSettings, listTargets: w.listTargets,
+		listCopiedChanges: w.listCopiedChanges,
 		listUnresolved: func() []pg.LSN {
 			state := w.sequencer.GetState()
 			lsns := append(state.ListUnresolved(), state.Preempted...)

@@ -6,8 +6,10 @@ import (
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 )
 
@@ -66,8 +68,27 @@ func (e typeEditor) refuseStaleLabel(existing *ddl.Type, label ddl.StaleLabel, s
 	if isShared, err := e.hasUnrelatedValues(existing); isShared || err != nil {
 		return cmp.Or(err, error(refusal))
 	}
+	script := existing.FormatLabelRenames(stale)
+	if err := e.followMissedRenames(existing, stale, script); err != nil && !isRefusal(err) {
+		return err
+	}
 	e.schema.isRepairHarmless = true
-	return refusal.WithRepairSQL(existing.FormatLabelRenames(stale))
+	return refusal.WithRepairSQL(script)
+}
+
+// followMissedRenames commits script and returns a restart if the applier would have followed those renames in their own transactions, and otherwise nil.
+// It first rolls back the entry, which can have locked the type. The rollback of a prepared entry could not undo script.
+func (e typeEditor) followMissedRenames(existing *ddl.Type, stale []ddl.StaleLabel, script string) error {
+	if e.header.Kind == entry.Prepare || e.mode == config.SchemaChangesNone || !existing.Ownership.IsOwned() || existing.HasOccupiedName(stale) {
+		return nil
+	}
+	if hasOtherSource, err := e.hasColumnOfOtherType(existing); hasOtherSource || err != nil {
+		return err
+	}
+	if err := e.executeSQL("ROLLBACK"); err != nil {
+		return err
+	}
+	return cmp.Or(e.commitSQL(script), order.NewRestart("enum labels have been renamed ahead of their entry: %s", script))
 }
 
 // hasUnrelatedValues reports whether an enum may have replicated values that are not from its counterpart, and that no copy replaces.
@@ -76,6 +97,19 @@ func (e typeEditor) hasUnrelatedValues(existing *ddl.Type) (bool, error) {
 	if len(writers) > 0 || err != nil || e.getSettings().Generation == 0 {
 		return len(writers) > 0, err
 	}
+	return e.hasColumnOfOtherType(existing)
+}
+
+// hasColumnOfOtherType reports whether a replicated column has the type existing, and may have another type on the publisher.
+func (e typeEditor) hasColumnOfOtherType(existing *ddl.Type) (bool, error) {
+	changes := e.messageChanges
+	if e.header.Kind == entry.Copy {
+		copied, err := e.listCopiedChanges()
+		if err != nil {
+			return false, err
+		}
+		changes = append(copied, changes...)
+	}
 	users, err := e.store.ListTypeUsers(e.sessionContext, existing.OID)
-	return slices.ContainsFunc(users, func(user store.TypeUser) bool { return !ddl.HasSourceType(e.messageChanges, existing, user) }), err
+	return slices.ContainsFunc(users, func(user store.TypeUser) bool { return !ddl.HasSourceType(changes, existing, user) }), err
 }

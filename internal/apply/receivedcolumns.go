@@ -25,8 +25,16 @@ func (b *tableBinder) checkResyncedColumns() error {
 	}
 	slices.SortFunc(sources, func(left, right *schema.Table) int { return cmp.Compare(left.OID, right.OID) })
 	tables, err := b.store.ListReceivedColumns(b.sessionContext, sources...)
+	// A restore in the same cluster keeps the system identifier. A table that has kept its OID rules it out.
+	mayBeRestored := !slices.ContainsFunc(tables, func(table store.ReceivedColumns) bool { return len(table.SourceNumbers)+len(table.UnboundNumbers) > 0 })
+	if err == nil && mayBeRestored {
+		err = b.outerConnection.store.UnbindSourceTypes(b.sessionContext, ddl.ListTypeOIDs(slices.Collect(maps.Values(b.copied))))
+	}
 	for index := 0; err == nil && index < len(tables); index++ {
 		received, change := tables[index], b.copied[tables[index].TableName]
+		if mayBeRestored && len(received.FormerOrder) == 0 {
+			received.FormerOrder = received.PredecessorOrder
+		}
 		err = columnEditor{b.selectChanges(change)}.checkResyncedTable(change, received)
 	}
 	return err
@@ -43,7 +51,10 @@ func (e columnEditor) checkResyncedTable(change *schema.TableChange, received st
 	} else if err != nil {
 		return err
 	}
-	return cmp.Or(e.checkOwnColumns(change, received), err)
+	if err = cmp.Or(e.checkOwnColumns(change, received), err); err != nil {
+		return err
+	}
+	return e.checkTreeColumns(change, received)
 }
 
 // requireNoOverwrittenColumn is checkOwnColumns for a table that returns to the slice.
@@ -53,6 +64,40 @@ func (e columnEditor) requireNoOverwrittenColumn(change *schema.TableChange) err
 		return err
 	}
 	return e.checkOwnColumns(change, tables[0])
+}
+
+// requireNoRenameInTree is checkTreeColumns for a table that enters the slice. table is its counterpart, or nil.
+func (e columnEditor) requireNoRenameInTree(change *schema.TableChange, table *ddl.Table) error {
+	if table == nil || !table.IsPartition && table.PartitionStrategy == 0 {
+		return nil
+	}
+	tables, err := e.store.ListReceivedColumns(e.sessionContext, change.After.Table)
+	if len(tables) == 0 {
+		return err
+	}
+	return e.checkTreeColumns(change, tables[0])
+}
+
+// checkTreeColumns refuses a column that an object reads, and that may have a new name, if only another table of the partition tree has records.
+// The attnums of that table on the publisher need not be those of the table of change.
+func (e columnEditor) checkTreeColumns(change *schema.TableChange, received store.ReceivedColumns) error {
+	source := change.After.Table
+	formerNames := slices.DeleteFunc(slices.Clone(received.ReceivedNames), func(name string) bool { return source.FindColumn(name) >= 0 })
+	hasNewName := slices.ContainsFunc(source.Columns, func(column schema.Column) bool { return !slices.Contains(received.ReceivedNames, column.Name) })
+	if len(formerNames) == 0 || !hasNewName || len(received.SourceNumbers)+len(received.FormerOrder)+len(received.PredecessorOrder) > 0 {
+		return nil
+	}
+	table, err := e.readTable(change)
+	if table == nil || !table.IsPartition && table.PartitionStrategy == 0 {
+		return err
+	}
+	name, readers, err := e.findReadColumn(table, formerNames)
+	if name == "" {
+		return err
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed it or no longer publishes it, which the records of its partition tree cannot distinguish, "+
+		"and these objects read it: %s; give the column the publisher's new name, or if it has none, run: %s",
+		strings.Join(readers, ", "), store.GetReaderConsentSQL(table.FindColumn(name).GetOwnerColumnID())).WithTable(table.Name).WithColumn(name)
 }
 
 // checkOwnColumns refuses a subscriber-only column with values whose name has become that of a published column.
@@ -108,6 +153,9 @@ func (e columnEditor) checkMissedRenames(change *schema.TableChange, received st
 		return err
 	}
 	missed := table.InferMissedRenames(change)
+	if err = e.requireNoRepeatedRename(&missed, table); err != nil {
+		return err
+	}
 	if err = e.requireNoFormerColumnReaders(&missed, nil); err != nil || e.mode != config.SchemaChangesNone {
 		return err
 	}
@@ -117,7 +165,7 @@ func (e columnEditor) checkMissedRenames(change *schema.TableChange, received st
 // checkUnprovenColumns refuses a column that an object reads, and that the publisher may have renamed. No attnum can prove the
 // contrary after a restore of the publisher, or after a restore that has left the subscriber's table unbound.
 func (e columnEditor) checkUnprovenColumns(change *schema.TableChange, received store.ReceivedColumns) error {
-	source, formerOrder := change.After.Table, received.FormerOrder
+	source, formerOrder, isExact := change.After.Table, received.FormerOrder, len(received.UnboundNumbers) == 0
 	switch count := len(received.UnboundNumbers); {
 	case received.HasUnboundPrefix && count > 0 && count <= len(received.Names):
 		names := map[int16]string{}
@@ -130,7 +178,7 @@ func (e columnEditor) checkUnprovenColumns(change *schema.TableChange, received 
 	case count > 0:
 		formerOrder = received.Names
 	}
-	if len(ddl.ListUnprovenColumns(formerOrder, source)) == 0 {
+	if len(ddl.ListUnprovenColumns(formerOrder, isExact, source)) == 0 {
 		return nil
 	}
 	table, err := e.readTable(change)
@@ -141,9 +189,9 @@ func (e columnEditor) checkUnprovenColumns(change *schema.TableChange, received 
 		column := table.FindColumn(name)
 		// A restore moves the inherited columns of an inheritance child before its own.
 		isReordered := len(change.Inheritance) > 0 && source.FindColumn(name) >= 0
-		return column.IsDropped || column.IsGenerated && source.FindColumn(name) < 0 || isReordered
+		return column.IsDropped || (column.IsGenerated || column.WasUnlisted) && source.FindColumn(name) < 0 || isReordered
 	})
-	name, readers, err := e.findReadColumn(table, ddl.ListUnprovenColumns(formerOrder, source))
+	name, readers, err := e.findReadColumn(table, ddl.ListUnprovenColumns(formerOrder, isExact, source))
 	if name == "" {
 		return err
 	}

@@ -63,6 +63,9 @@ func (e tableClaimer) checkReturningTables() (missedChanges []*missedChange, err
 			continue
 		}
 		table, err := e.readTable(change)
+		if err == nil && !isPublishedParent {
+			err = columnEditor(e).requireNoRenameInTree(change, table)
+		}
 		if err == nil && !isPublishedParent && table.Follows(change.GetTableOID()) && table.IsPartition && table.Ownership.State == store.ObjectRetired {
 			err = columnEditor(e).relaxFormerRootColumns(change, table)
 		}

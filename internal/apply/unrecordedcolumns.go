@@ -40,13 +40,13 @@ func (m *Maintenance) RecordColumns(ctx context.Context, client *protocol.Client
 	}
 	tables, err := m.Store.ListUnrecordedTables(ctx)
 	if err == nil {
-		_, err = recordColumns(ctx, m.Store, client, subscriptionName, m.State, tables)
+		_, err = recordColumns(ctx, m.Store, client, subscriptionName, m.State, tables, store.MarkerAdopted)
 	}
 	return err
 }
 
 func recordColumns(ctx context.Context, subscriberStore *store.Store, client *protocol.Client, subscriptionName string, state *order.State,
-	tables []store.UnrecordedTable,
+	tables []store.UnrecordedTable, markers ...store.ColumnMarker,
 ) (isOmitted map[pg.OID]bool, _ error) {
 	changes, err := readBaseline(ctx, client, subscriptionName, state, true)
 	if err != nil {
@@ -62,6 +62,9 @@ func recordColumns(ctx context.Context, subscriberStore *store.Store, client *pr
 		source := sources[table.TableName]
 		if numbers := matchColumnNames(table, source); len(numbers) > 0 && !isAwaitingCopy(state, table.TableName) {
 			statements = append(statements, subscriberStore.ID.GetColumnNumbersSQL(table.OID, source.OID, numbers), store.GetNameMatchSQL(table.OID, slices.Max(table.ColumnNumbers)))
+			for _, marker := range markers {
+				statements = append(statements, store.GetMarkerSQL(table.OID, marker))
+			}
 		} else {
 			isOmitted[table.OID] = true
 		}
@@ -131,12 +134,20 @@ func (e columnEditor) recordTableColumns(change *schema.TableChange) error {
 
 // requireUnambiguousRenames requests a copy if an operator may have renamed the columns before recordColumns matched their names.
 func (e columnEditor) requireUnambiguousRenames(change *schema.TableChange, table *ddl.Table) error {
-	lastNumber := table.FindLastAmbiguousColumn(change)
-	if lastNumber == 0 || change.Rows != schema.RowsKept {
+	if change.Rows != schema.RowsKept {
 		return nil
 	}
-	if isMatched, err := e.store.IsMatchedByName(e.sessionContext, store.ColumnID{Table: table.OID, Number: lastNumber}); !isMatched {
+	if isAmbiguous, err := e.hasAmbiguousRenames(change, table); !isAmbiguous {
 		return err
 	}
 	return e.requestCopy(change, "columns were renamed, and the adopted or restored subscriber has had both their former and their new names")
+}
+
+// hasAmbiguousRenames reports whether table had both the former and the new names of change when recordColumns matched its columns.
+func (e columnEditor) hasAmbiguousRenames(change *schema.TableChange, table *ddl.Table) (bool, error) {
+	lastNumber := table.FindLastAmbiguousColumn(change)
+	if lastNumber == 0 {
+		return false, nil
+	}
+	return e.store.IsMatchedByName(e.sessionContext, store.ColumnID{Table: table.OID, Number: lastNumber})
 }

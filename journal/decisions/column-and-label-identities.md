@@ -48,3 +48,26 @@ This replaced `requireNoRestoredExchange`, `requireNoRestoredRename`, `hasPredec
 | The publisher is restored, and has renamed columns | `RENAME a TO b` and `DROP a, ADD b` leave the same dump if `a` is last. | `ListUnprovenColumns` returns the names that only a rename or a replacement can explain. The subscription stops if an object reads one. |
 | The subscriber's columns change between the applier's stop and the dump | An exchange of the last two names and a replacement of the first of them leave the same dump. | The table is unbound. If it still has all names, a later rename of a column that an object reads stops. |
 | Release 0.3.0 or earlier wrote the records | A data-only restore into a table with the same OID leaves no trace. | The records are verified against the baseline. Until then, DDL or a `resync` stops if a published name has a lower attnum than its record. |
+
+## Independent test
+
+A model that had not written the mechanism tested it on running processes.
+
+These ran without a stop or a wrong view: upgrades from 0.1.0 to 0.4.0 on PostgreSQL 15, followed by renames, a dump and restore and a `resync` (for 0.3.0 and 0.4.0 also from their own dumps);
+two subscriptions in one restored database on 19; a built-in subscription of all tables of the subscriber on 19; an applier's role without superuser; label renames in prepared transactions and before an automatic copy;
+and a restored publisher with inheritance, partitions and column lists. With 10,000 tables of ten columns, `record_column_names` took about 0.2 s when nothing had changed, `add_column_names` 2 ms, and the rebinding 1.5 s
+(single runs on a busy machine, with records that SQL had inserted).
+
+| Finding | Change |
+|---|---|
+| A trigger function with `jsonb_build_object('new', NEW)` stopped a `resync` that skipped the rename of a label `new`. Release 0.4.0 did not stop. | The applier runs the repair SQL itself if the records prove the rename and the stream would have followed it. A false match then only selects a rename in place of an addition. A narrower text match would have been another guess. |
+| Two consecutive renames of one label stopped if the subscriber had made both first. The repair SQL undid the second. | The applier follows both. Under `"none"` it skips an intermediate name that the subscriber lacks. |
+| A restore of the publisher in its own cluster kept the system identifier, so neither the order of the columns nor the labels were checked. A view read another column. | A `resync` checks both if no table has kept its OID. |
+| `ListUnprovenColumns` missed `DROP amount; RENAME amount_new TO amount` on a restored publisher, so it did not err only towards a stop. | Each name that is no longer published counts. The first version then stopped at a column that had left the column list earlier, so that is now recorded for every type. |
+| A restored publisher had renamed a label and added its former name elsewhere. The view kept the former label. | Labels whose order has changed count as renamed. |
+| An adopted subscriber had exchanged two column names before the publisher did. The applier exchanged them again below a view. | `MarkerAdopted` makes that exchange stop. The column order is no evidence there, because a built-in subscription permits any. |
+| `returning_leaf_stops_after_rename_in_root` passes since ae98012c, which saves retired values in place of the stop (it fails at the parent commit). The rename was still not followed, and a view then read NULL. | `checkTreeColumns` stops if an object reads the column. |
+
+The order rule is still no proof. A restored publisher that has dropped a column, given its name to the last one and added that one's name again has the same dump as before.
+An exchange of names goes unnoticed in an inheritance child's own columns on a restored publisher, and between the publication of a root and that of its leaves. These three follow from the code, and were not run.
+The rule stops needlessly at a restored child whose unpublished parent got a column after it.

@@ -33,7 +33,8 @@ func TestSubscriberContinuesAfterMajorUpgrade(t *testing.T) {
 			delete(s.conns, "s>")
 			s.runSteps("subscriber_role applier", "p> ALTER TYPE state ADD VALUE 'paid'", "p> UPDATE item SET state = 'paid'", "start", "converge",
 				// The added column has one record, and the dropped one two: its former name, and that of store.GetSourceDropSQL.
-				"expect SELECT (SELECT count(*) FROM pgfanout.former_columns WHERE table_oid = 'item'::regclass) + count(*) FROM pgfanout.created_columns => 3")
+				"expect SELECT (SELECT count(*) FROM pgfanout.former_columns WHERE table_oid = 'item'::regclass) + count(*) FROM pgfanout.created_columns => 3",
+				"expect SELECT array_agg(table_oid::regclass) FROM (SELECT table_oid FROM pgfanout.former_columns WHERE table_oid <> 0 UNION SELECT table_oid FROM pgfanout.created_columns) r => {item}")
 		})
 	}
 }

@@ -32,3 +32,14 @@ func (s *scenario) restoreSubscriber(ctx context.Context, dumpArguments []string
 	_, err := subscriber.Server.RunProgram(ctx, "psql", restoreArguments...)
 	return err
 }
+
+func (s *scenario) restorePublisher(ctx context.Context) error {
+	publisher := s.top.Publisher
+	path := filepath.Join(publisher.Server.Directory, "dump.sql")
+	if _, err := publisher.Server.RunProgram(ctx, "pg_dump", "--exclude-schema=pgfanout", "--file", path, publisher.GetDSN()); err != nil {
+		return err
+	}
+	_, err := publisher.Server.RunProgram(ctx, "psql", publisher.GetDSN(), "--set", "ON_ERROR_STOP=1",
+		"--command", "DROP PUBLICATION p; DROP SCHEMA public CASCADE; CREATE SCHEMA public", "--file", path)
+	return err
+}

@@ -37,6 +37,7 @@ const stepTimeout = time.Minute
 //	restore_dump                                     runs the publisher's pg_dump --schema-only on the subscriber
 //	restore_subscriber [ARGUMENT...]                 replaces the subscriber's contents by their pg_dump; --data-only follows --schema-only,
 //	                                                 and --format=custom is restored in parallel
+//	restore_publisher                                replaces the publisher's tables, types and publications by their pg_dump
 //	kill relay|applier
 //	count_escapes                                    creates probe.report_escape() on both servers; any call of it fails the scenario
 //	pgfanout ARGUMENT...                             runs a command
@@ -159,6 +160,8 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 		return subscriber.Exec(ctx, metaCommandPattern.ReplaceAllString(dump, ""))
 	case "restore_subscriber":
 		return s.restoreSubscriber(ctx, strings.Fields(argument))
+	case "restore_publisher":
+		return s.restorePublisher(ctx)
 	case "kill":
 		map[string]*topology.Daemon{"relay": s.top.Relays[0].Daemon, "applier": subscriber.Applier}[argument].Kill()
 	case "pgfanout":

@@ -74,6 +74,8 @@ type Table struct {
 	Records map[pg.OID]store.ColumnNumbers
 	// HasUnverifiedRecords stands for store.MarkerUnverified.
 	HasUnverifiedRecords bool
+	// HasAdoptedRecords stands for store.MarkerAdopted.
+	HasAdoptedRecords bool
 	// ReorderedOIDs lists those of the table and its ancestors that have store.MarkerReordered.
 	ReorderedOIDs []pg.OID
 }
@@ -96,6 +98,8 @@ type Column struct {
 
 	store.ColumnHistory
 	IsCreatedInOwner bool // an applier has added it to Owner
+	// WasUnlisted reports that the column has left the column list at some time.
+	WasUnlisted bool
 }
 
 // Index is an index of the subscriber on columns of the whole table.

@@ -86,22 +86,30 @@ func (e EnumChange) ListStaleLabels(records store.LabelRecords, followsRenames b
 		if !isKnown || formerName == label.Name {
 			continue
 		}
-		if index := slices.Index(e.Existing.LabelOIDs, records[label.OID].OID); index < 0 {
+		switch index := slices.Index(e.Existing.LabelOIDs, records[label.OID].OID); {
+		case index < 0:
 			unrecordedNames = append(unrecordedNames, formerName)
-		} else if names[index] != label.Name && predictedNames[index] != label.Name {
+		case names[index] == label.Name || predictedNames[index] == label.Name:
+		// An operator has already made a later rename. Nothing adds the intermediate name, so a row that has it is a conflict.
+		case !followsRenames && e.before != nil && names[index] != formerName && !slices.Contains(names, label.Name):
+		default:
 			stale = append(stale, StaleLabel{Name: names[index], NewName: label.Name})
 		}
 	}
-	// An earlier release, or a former publisher, has left only the names. The publisher cannot drop a label.
+	// An earlier release, or a former publisher, has left only the names. The publisher can neither drop a label nor move one.
+	var movedNames []string
 	if source := e.Existing.Record.Source; e.before == nil && (source.OID == e.after.OID || source.OID == 0) {
 		unrecordedNames = append(unrecordedNames, source.MemberNames...)
+		if source.OID == 0 && e.version.Definition != nil && schema.HasSameLabelOrder(names, source.MemberNames) {
+			movedNames = listMovedNames(slices.DeleteFunc(slices.Clone(source.MemberNames), func(name string) bool { return !slices.Contains(names, name) }), publisherNames)
+		}
 	}
 	isPublished := map[string]bool{}
 	for _, name := range publisherNames {
 		isPublished[name] = true
 	}
 	for _, name := range unrecordedNames {
-		if !isPublished[name] && slices.Contains(predictedNames, name) && !e.hasRecord(records, name) {
+		if (!isPublished[name] || slices.Contains(movedNames, name)) && slices.Contains(predictedNames, name) && !e.hasRecord(records, name) {
 			stale = append(stale, StaleLabel{Name: name})
 		}
 	}
@@ -111,6 +119,15 @@ func (e EnumChange) ListStaleLabels(records store.LabelRecords, followsRenames b
 func (e EnumChange) hasRecord(records store.LabelRecords, name string) bool {
 	index := slices.Index(e.Existing.Labels, name)
 	return index >= 0 && slices.ContainsFunc(e.after.Labels, func(label schema.EnumLabel) bool { return records[label.OID].OID == e.Existing.LabelOIDs[index] })
+}
+
+// HasOccupiedName reports whether a label that is not in stale has the NewName of one that is.
+func (t *Type) HasOccupiedName(stale []StaleLabel) bool {
+	return slices.ContainsFunc(stale, func(label StaleLabel) bool { return t.isOccupied(label.NewName, stale) })
+}
+
+func (t *Type) isOccupied(name string, stale []StaleLabel) bool {
+	return slices.Contains(t.Labels, name) && !slices.ContainsFunc(stale, func(label StaleLabel) bool { return label.Name == name && label.NewName != "" })
 }
 
 // FormatLabelRenames returns the script that gives the labels their NewName. It first renames the other labels that have those names.
@@ -123,7 +140,8 @@ func (t *Type) FormatLabelRenames(stale []StaleLabel) string {
 	names := slices.Clone(t.Labels)
 	var moves []move[string]
 	for _, label := range stale {
-		if index := slices.Index(names, label.NewName); index >= 0 && !slices.ContainsFunc(stale, func(other StaleLabel) bool { return other.Name == label.NewName }) {
+		if t.isOccupied(label.NewName, stale) {
+			index := slices.Index(names, label.NewName)
 			names[index] = FormatSuffixedName(label.NewName, "local", t.LabelOIDs[index])
 			renameLabel(label.NewName, names[index])
 		}

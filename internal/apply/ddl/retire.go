@@ -47,7 +47,7 @@ func (g *Generator) RetireColumns(change *schema.TableChange) {
 			if !column.HasDefault {
 				g.dropNotNull(table, column)
 			}
-			if column.ContainedTypes != nil && g.Catalog.hadTypeOf(column, before) {
+			if column.ContainedTypes == nil || g.Catalog.hadTypeOf(column, before) {
 				g.addInternalStatement(store.GetUnlistedColumnSQL(store.ColumnID{Table: table.OID, Number: column.Number}))
 			}
 		}

@@ -8,24 +8,40 @@ import (
 
 // ListUnprovenColumns returns the elements of formerOrder that source may have under other names. formerOrder has the names of the publisher's
 // columns at an earlier time, without their attnums. Only a rename or a replacement can move a name to a higher index or behind a later one.
-func ListUnprovenColumns(formerOrder []string, source *schema.Table) (names []string) {
-	indexes := make([]int, len(formerOrder))
-	for formerIndex, name := range formerOrder {
-		indexes[formerIndex] = source.FindColumn(name)
+// isExact is false if formerOrder can also have columns that the publisher lacked at that time.
+func ListUnprovenColumns(formerOrder []string, isExact bool, source *schema.Table) (names []string) {
+	sourceNames := make([]string, len(source.Columns))
+	for index, column := range source.Columns {
+		sourceNames[index] = column.Name
 	}
+	movedNames := listMovedNames(formerOrder, sourceNames)
 	var unpublishedNames []string
-	for formerIndex, index := range indexes {
-		switch {
-		case index < 0:
-			unpublishedNames = append(unpublishedNames, formerOrder[formerIndex])
-		case index > formerIndex, slices.ContainsFunc(indexes[:formerIndex], func(other int) bool { return other > index }),
-			slices.ContainsFunc(indexes[formerIndex:], func(other int) bool { return other >= 0 && other < index }):
-			names = append(names, formerOrder[formerIndex])
+	for formerIndex, name := range formerOrder {
+		if index := slices.Index(sourceNames, name); index < 0 {
+			unpublishedNames = append(unpublishedNames, name)
+		} else if index > formerIndex || slices.Contains(movedNames, name) {
+			names = append(names, name)
 		}
 	}
-	// A column that is no longer published can have one of those names, or a new name.
-	if len(names) > 0 || len(source.Columns) > len(formerOrder)-len(unpublishedNames) {
+	// A column that is no longer published can have one of those names, a new name, or the name of a dropped column.
+	if isExact || len(names) > 0 || len(sourceNames) > len(formerOrder)-len(unpublishedNames) {
 		names = append(names, unpublishedNames...)
+	}
+	return names
+}
+
+// listMovedNames returns the elements of formerOrder that precede another in one of the two orders, and follow it in the other.
+func listMovedNames(formerOrder, presentOrder []string) (names []string) {
+	var indexes []int
+	for _, name := range formerOrder {
+		if index := slices.Index(presentOrder, name); index >= 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	for position, index := range indexes {
+		if slices.Max(indexes[:position+1]) > index || slices.Min(indexes[position:]) < index {
+			names = append(names, presentOrder[index])
+		}
 	}
 	return names
 }

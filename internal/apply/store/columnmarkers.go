@@ -9,7 +9,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// ColumnMarker is a reason why the records of a table prove less than those of others. pgfanout.rebind_restored_columns stores it as a SourceExpression.Number.
+// ColumnMarker is a reason why the records of a table prove less than those of others. It is stored as a SourceExpression.Number.
 type ColumnMarker int16
 
 const (
@@ -17,11 +17,18 @@ const (
 	MarkerUnverified ColumnMarker = -9
 	// MarkerReordered is for a restored table whose column names have another order than its records had.
 	MarkerReordered ColumnMarker = -10
+	// MarkerAdopted is for the records of an adoption, which no earlier order of the names confirms.
+	MarkerAdopted ColumnMarker = -11
 )
 
 // HasMarker takes the history of the column number 0.
 func (h ColumnHistory) HasMarker(marker ColumnMarker) bool {
 	return slices.Contains(h.ConfirmedExpressions, SourceExpression{Number: int16(marker)})
+}
+
+// GetMarkerSQL returns the statement that gives table a marker.
+func GetMarkerSQL(table pg.OID, marker ColumnMarker) string {
+	return GetExpressionConsentSQL(table, SourceExpression{Number: int16(marker)})
 }
 
 // GetMarkerRemovalSQL returns the statement with which an operator confirms the records of table.

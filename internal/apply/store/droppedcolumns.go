@@ -65,6 +65,11 @@ func (s *Store) HasTriggerConsent(ctx context.Context, table, rewriteID pg.OID) 
 	return slices.Contains(histories[ColumnID{Table: table}].ConfirmedExpressions, SourceExpression{Number: triggerConsentNumber, OID: rewriteID}), err
 }
 
+// HasUnlistedColumn reports whether a statement of GetUnlistedColumnSQL has covered the column number. It takes the history of the column number 0.
+func (h ColumnHistory) HasUnlistedColumn(number int16) bool {
+	return slices.Contains(h.ConfirmedExpressions, SourceExpression{Number: unlistedSourceNumber, OID: pg.OID(number)})
+}
+
 // GetUnlistedColumnSQL returns the statement that records that a column has left the column list with the publisher's type.
 func GetUnlistedColumnSQL(column ColumnID) string {
 	return GetExpressionConsentSQL(column.Table, SourceExpression{Number: unlistedSourceNumber, OID: pg.OID(column.Number)})

@@ -45,6 +45,13 @@ func (s *Store) RecordLabels(ctx context.Context, typeOID pg.OID, labels []schem
 	return err
 }
 
+// UnbindSourceTypes discards the publisher's OIDs of all source types, as ReplacePublisher does, unless publisherOIDs has one of them.
+func (s *Store) UnbindSourceTypes(ctx context.Context, publisherOIDs []pg.OID) error {
+	_, err := s.Conn.Exec(ctx, `UPDATE pgfanout.source_types SET publisher_oid = 0 WHERE subscription_id = $1 AND publisher_oid <> 0
+		AND NOT EXISTS (SELECT FROM pgfanout.source_types WHERE subscription_id = $1 AND publisher_oid = ANY ($2::oid[]))`, s.ID, publisherOIDs)
+	return err
+}
+
 // ListLabelReaders describes the objects whose definition has a constant of an enum type, or of its array, and the text of label.
 // A function whose body is a string has no dependencies, so that text suffices for it.
 func (s *Store) ListLabelReaders(ctx context.Context, typeOID pg.OID, label string) (readers []string, err error) {
