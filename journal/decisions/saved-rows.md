@@ -93,14 +93,17 @@ A model that did not write the mechanism tested it on running processes, and the
 | One `DELETE` in a paused copy allocated a Bloom filter of 16 MiB on the relay, for each subscription (found by reading). | The first 65,536 keys are in a map. |
 
 With the keys of updates added to the `VALUES` list of 1 MiB, a pause with 100,000 written keys saved 3,665 outdated rows. The keys are now an array constant with a separate limit.
+A pause with 400,000 written keys saved 137,856 outdated rows, and the peak memory was 164 MiB in the relay and 173 MiB in the applier.
 
 **Rewrites.** A rewrite keeps the number of rows with each key, or with each combination of unconverted values if it converts the key. Saving every row without an equal new row would need no such count, but would save
 a whole keyless table at each `USING` clause. The count has one gap. If the key is converted or missing, an `INSERT` of the rewrite's own transaction that has the same unconverted values as a local row hides that row.
 The subscriber's previous and new rows then equal those of a `USING` clause that turns a published row into the inserted one. A local edit of a row whose key remains is overwritten, as by an `UPDATE` of the publisher.
-Staging writes the table twice more, unlogged, and hashes both versions. That cost was not measured.
+Staging writes the table twice more, unlogged, and hashes both versions. In one run on a busy machine, which is only a hint, `ALTER id TYPE bigint` of 500,000 rows took 6.4 s, and 1.9 s at 10f5c061.
+A cheaper design could save only digests and texts of the previous rows, and insert the new rows directly. It was not built.
 
 **Retired values at `ALTER id TYPE bigint`.** They still move to the saved rows where no other column tells the rows apart. The catalog's records do not show a `USING` clause, even beside a new collation and a generated column.
 The only alternatives are a new stop for an ordinary migration, or a value at the wrong row.
 
 No fault was found with ordinary `DELETE` rules (enabled ones stop the copy beforehand), an owner's immediate and deferred triggers, leaves of another owner after a restore, an applier without superuser, or a dump and restore.
+After a lost slot, freight's billing tables needed no flag. The stop at a subscriber-only value comes only after all rows are staged, but its repair SQL keeps them.
 A restore into a database with default privileges applies those to `pgfanout.saved_rows`, as to every restored table.
