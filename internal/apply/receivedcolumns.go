@@ -187,11 +187,16 @@ func (e columnEditor) checkUnprovenColumns(change *schema.TableChange, received 
 	}
 	formerOrder = slices.DeleteFunc(slices.Clone(formerOrder), func(name string) bool {
 		column := table.FindColumn(name)
-		// A restore moves the inherited columns of an inheritance child before its own.
-		isReordered := len(change.Inheritance) > 0 && source.FindColumn(name) >= 0
-		return column.IsDropped || (column.IsGenerated || column.WasUnlisted) && source.FindColumn(name) < 0 || isReordered
+		return column.IsDropped || (column.IsGenerated || column.WasUnlisted) && source.FindColumn(name) < 0
 	})
-	name, readers, err := e.findReadColumn(table, ddl.ListUnprovenColumns(formerOrder, isExact, source))
+	var movedNames []string
+	if len(change.Inheritance) > 0 { // a restore moves the inherited columns of an inheritance child before its own
+		if isExact {
+			movedNames = table.ListMovedOwnColumns(formerOrder, source)
+		}
+		formerOrder = slices.DeleteFunc(formerOrder, func(name string) bool { return source.FindColumn(name) >= 0 })
+	}
+	name, readers, err := e.findReadColumn(table, append(movedNames, ddl.ListUnprovenColumns(formerOrder, isExact, source)...))
 	if name == "" {
 		return err
 	}

@@ -64,10 +64,12 @@ and a restored publisher with inheritance, partitions and column lists. With 10,
 | Two consecutive renames of one label stopped if the subscriber had made both first. The repair SQL undid the second. | The applier follows both. Under `"none"` it skips an intermediate name that the subscriber lacks. |
 | A restore of the publisher in its own cluster kept the system identifier, so neither the order of the columns nor the labels were checked. A view read another column. | A `resync` checks both if no table has kept its OID. |
 | `ListUnprovenColumns` missed `DROP amount; RENAME amount_new TO amount` on a restored publisher, so it did not err only towards a stop. | Each name that is no longer published counts. The first version then stopped at a column that had left the column list earlier, so that is now recorded for every type. |
+| The rule ignored all published columns of an inheritance child, and so an exchange of its own columns. | The order of its own columns is compared. |
 | A restored publisher had renamed a label and added its former name elsewhere. The view kept the former label. | Labels whose order has changed count as renamed. |
 | An adopted subscriber had exchanged two column names before the publisher did. The applier exchanged them again below a view. | `MarkerAdopted` makes that exchange stop. The column order is no evidence there, because a built-in subscription permits any. |
 | `returning_leaf_stops_after_rename_in_root` passes since ae98012c, which saves retired values in place of the stop (it fails at the parent commit). The rename was still not followed, and a view then read NULL. | `checkTreeColumns` stops if an object reads the column. |
 
 The order rule is still no proof. A restored publisher that has dropped a column, given its name to the last one and added that one's name again has the same dump as before.
-An exchange of names goes unnoticed in an inheritance child's own columns on a restored publisher, and between the publication of a root and that of its leaves. These three follow from the code, and were not run.
+That follows from the code, and was not run. An exchange of names between the publication of a root and that of its leaves goes unnoticed (`exchange_without_comparable_order_misdirects_view`).
+A comparison of the orders would stop each such switch whose leaf has an order of its own.
 The rule stops needlessly at a restored child whose unpublished parent got a column after it.

@@ -10,10 +10,7 @@ import (
 // columns at an earlier time, without their attnums. Only a rename or a replacement can move a name to a higher index or behind a later one.
 // isExact is false if formerOrder can also have columns that the publisher lacked at that time.
 func ListUnprovenColumns(formerOrder []string, isExact bool, source *schema.Table) (names []string) {
-	sourceNames := make([]string, len(source.Columns))
-	for index, column := range source.Columns {
-		sourceNames[index] = column.Name
-	}
+	sourceNames := listSourceNames(source)
 	movedNames := listMovedNames(formerOrder, sourceNames)
 	var unpublishedNames []string
 	for formerIndex, name := range formerOrder {
@@ -26,6 +23,18 @@ func ListUnprovenColumns(formerOrder []string, isExact bool, source *schema.Tabl
 	// A column that is no longer published can have one of those names, a new name, or the name of a dropped column.
 	if isExact || len(names) > 0 || len(sourceNames) > len(formerOrder)-len(unpublishedNames) {
 		names = append(names, unpublishedNames...)
+	}
+	return names
+}
+
+// ListMovedOwnColumns is ListUnprovenColumns for the columns that t does not inherit, whose order among themselves a restore keeps.
+func (t *Table) ListMovedOwnColumns(formerOrder []string, source *schema.Table) []string {
+	return listMovedNames(slices.DeleteFunc(slices.Clone(formerOrder), func(name string) bool { return t.FindColumn(name).OwnerOID != t.OID }), listSourceNames(source))
+}
+
+func listSourceNames(source *schema.Table) (names []string) {
+	for _, column := range source.Columns {
+		names = append(names, column.Name)
 	}
 	return names
 }
