@@ -68,7 +68,8 @@ func TestTimeDefaultEqualsNowInTriggersAndChecks(t *testing.T) {
 			top, subscriber := start(t, timedTableSQL, timedTableSQL+"; ALTER TABLE item ADD loaded_at timestamptz DEFAULT now(); "+observerSQL)
 			commitBacklog(t, top, formatTimedTransactions(1, 100))
 			topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
-			requireText(t, subscriber.Database, "SELECT concat_ws(' ', count(DISTINCT loaded_at), count(DISTINCT (loaded_at, transaction_number))) FROM item", "100 100")
+			// Two workers can begin their transactions in the same microsecond, so the XID tells those apart.
+			requireText(t, subscriber.Database, "SELECT concat_ws(' ', count(DISTINCT xmin::text), count(DISTINCT (loaded_at, transaction_number))) FROM item", "100 100")
 		})
 	}
 }
