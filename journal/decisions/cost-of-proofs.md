@@ -23,3 +23,20 @@ owner's tables on both servers, and the count of each copied table. Each `bug-*.
 
 At 74ec270, on a loaded machine, in one run each, the copy of 2,500 empty tables took 28 s instead of 17 s. The new queries for each table
 share that time; a profile showed no single one.
+
+## The general mechanisms of 0.5.0
+
+Release 0.4.0 (10f5c061) against 2ef4f4ba, in three alternating runs on an otherwise idle virtual machine with 32 AMD EPYC cores. Freight's tables had the ordinary owner
+as above; the others are a superuser's. Every run ended with equal rows. The virtual cores waited for their host for 11 to 22 s in a run, and for 68 s in the first run of 0.4.0.
+
+    bin/testbed bench catchup-1 copy copy-large documents --skip-built-in --scale 0.5
+
+| Measure | 0.4.0 | 2ef4f4ba | Medians |
+|---|---|---|---|
+| Freight catch-up, 1% two-phase, txn/s | 94,478; 113,634; 111,511 | 90,392; 91,262; 93,913 | **-18%** |
+| Documents catch-up, txn/s | 69,177; 68,045; 69,007 | 64,760; 65,688; 64,739 | -6% |
+| Freight decoding, txn for each CPU second of the relay | 227,838; 243,918; 257,946 | 223,548; 217,700; 232,025 | -8%; the ranges overlap |
+| Freight's first copy, rows/s | 363,432; 427,015; 389,785 | 396,493; 409,203; 409,306 | +5%; the ranges overlap |
+| First copy of one large table, rows/s | 1,404,942; 1,813,015; 2,230,456 | 1,989,523; 2,229,645; 1,831,663 | +10%; the ranges overlap |
+
+The mechanisms were not measured one by one. The likely cause for freight is that every statement of an ordinary owner's table now runs in an executor.

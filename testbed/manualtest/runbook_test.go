@@ -50,6 +50,16 @@ var scenarios = map[string]func(*scenario) []string{
 		s.top.RequireConverged(s.t)
 		return []string{"deleted | 42 | subscriber", "SELECT 1\n", "DELETE 1\n"}
 	},
+	"Maintenance on the subscriber": func(s *scenario) []string {
+		s.startUp()
+		s.runScript = func(script string) {
+			s.requireSuccess(script)
+			if actual := s.subscriber.MustQueryText(s.t, "SELECT count(*) FROM pgfanout.copies"); actual != "1" {
+				s.t.Errorf("expected only the initial copy, actual copy count %s", actual)
+			}
+		}
+		return []string{"ALTER TABLE", "applied "}
+	},
 	"Lost slot":           (*scenario).loseSlot,
 	"Schema change":       func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
 	"Subscriber failover": (*scenario).prepareSubscriberFailover,
