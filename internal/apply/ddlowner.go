@@ -1,7 +1,12 @@
 package apply
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -9,6 +14,7 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -56,6 +62,20 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 	execute := func(sql string, ignoredStates ...string) (error, error) {
 		return ddl.Execute(e.sessionContext, e.store.Conn, ddl.Statement{SQL: sql, IgnoredStates: slices.Concat(statement.IgnoredStates, ignoredStates)})
 	}
+	executeAsApplier := func(sql string) (error, error) {
+		if ignoredErr, err := e.guardUntrustedTypes(statement); ignoredErr != nil || err != nil {
+			return ignoredErr, err
+		}
+		return execute(sql)
+	}
+	if statement.DeparsedTable != 0 && statement.ScannedTable == 0 && typeCastPattern.MatchString(statement.SQL) {
+		var hasUntrustedType bool
+		if err := e.store.Conn.QueryRow(e.sessionContext, namedTypesSQL, statement.DeparsedTable, statement.SQL).Scan(&hasUntrustedType); err != nil {
+			return nil, err
+		} else if hasUntrustedType { // the parser calls the input function of a literal's type
+			statement.ScannedTable, statement.AddsCode = statement.DeparsedTable, true
+		}
+	}
 	if owner, err := e.loadOwnerForTypes(statement); err != nil {
 		return nil, err
 	} else if owner != nil {
@@ -74,10 +94,10 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 		}
 	}
 	if statement.ScannedTable == 0 && statement.AddsCode {
-		return execute("SELECT pgfanout.execute_with_user_search_path(" + pg.QuoteLiteral(statement.SQL) + ", false)")
+		return executeAsApplier("SELECT pgfanout.execute_with_user_search_path(" + pg.QuoteLiteral(statement.SQL) + ", false)")
 	}
 	if statement.ScannedTable == 0 {
-		return execute(statement.SQL)
+		return executeAsApplier(statement.SQL)
 	}
 	owner, err := e.loadOwnerForDDL(statement.ScannedTable)
 	if err != nil {
@@ -86,7 +106,10 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 	if statement.AddsCode {
 		owner.AssumeCode()
 	}
-	if !owner.IsConfined() || owner.HasCode() {
+	if !owner.IsConfined() {
+		return executeAsApplier(owner.ConfineStatement(statement.SQL, false))
+	}
+	if owner.HasCode() {
 		return execute(owner.ConfineStatement(statement.SQL, false))
 	}
 	ignoredErr, err = execute(owner.ConfineStatement(statement.SQL, false), sqlconn.CodeInsufficientPrivilege)
@@ -103,7 +126,54 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 	if owner.HasCode() {
 		return execute(owner.ConfineStatement(statement.SQL, false))
 	}
-	return execute(statement.SQL)
+	return executeAsApplier(statement.SQL)
+}
+
+// guardUntrustedTypes precedes a statement that runs as the applier's role; see store/functions/untrusted_types.sql.
+func (e *ddlRunner) guardUntrustedTypes(statement ddl.Statement) (ignoredErr, err error) {
+	typeNames := make([]string, len(statement.NewTypes))
+	for index, name := range statement.NewTypes {
+		typeNames[index] = pg.QuoteLiteral(name)
+	}
+	guard := ddl.Statement{IgnoredStates: statement.IgnoredStates}
+	switch typeNamesSQL := "ARRAY[" + strings.Join(typeNames, ", ") + "]::text[]"; {
+	case statement.ConvertedColumns != nil:
+		guard.SQL = fmt.Sprintf("SELECT pgfanout.require_trusted_types('%d', '{%s}', %s, %t)", statement.ScannedTable,
+			strings.Trim(strings.ReplaceAll(fmt.Sprint(statement.ConvertedColumns), " ", ","), "[]"), typeNamesSQL,
+			slices.Contains(statement.IgnoredStates, sqlconn.CodeInsufficientPrivilege))
+	case statement.NewTypes != nil:
+		guard.SQL = fmt.Sprintf("SELECT pgfanout.lock_type_names('%d', %s)", statement.AlteredTable, typeNamesSQL)
+	default:
+		return nil, nil
+	}
+	ignoredErr, err = ddl.Execute(e.sessionContext, e.store.Conn, guard)
+	if stop, isStop := errors.AsType[*failure.Error](target.ConvertRaisedFailure(cmp.Or(err, ignoredErr))); isStop {
+		return nil, stop
+	}
+	return ignoredErr, err
+}
+
+// typeCastPattern matches deparsed text that casts to a type outside pg_catalog.
+var typeCastPattern = regexp.MustCompile(`::("([^"]|"")+"|\w+)\.`)
+
+// namedTypesSQL tests for an untrusted type among those of the columns of table $1, and those to which the deparsed text $2 casts.
+const namedTypesSQL = `SELECT pgfanout.find_untrusted_type(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = $1
+	UNION SELECT oid FROM pg_type WHERE oid >= 16384 AND strpos($2::text, '::' || format_type(oid, NULL)) > 0)) IS NOT NULL`
+
+// expressionTypesSQL tests for an untrusted type in the constraints and indexes of table $1 whose names the text $2 contains.
+const expressionTypesSQL = `SELECT pgfanout.find_untrusted_type(ARRAY(SELECT pgfanout.list_expression_types(class, id) FROM (
+		SELECT tableoid, oid, conname FROM pg_constraint WHERE conrelid = ANY ($1::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree($1::oid)))
+		UNION ALL SELECT c.tableoid, c.oid, relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = $1::oid) objects (class, id, name)
+	WHERE strpos($2::text, ' ' || quote_ident(name) || ' ') > 0)) IS NOT NULL`
+
+// canParseAgain reports whether createSQL can replace existing constraints or indexes of table. With an untrusted type, only a less privileged owner may run it.
+func (e *ddlRunner) canParseAgain(table pg.OID, createSQL string) (bool, error) {
+	var hasUntrustedType bool
+	if err := e.store.Conn.QueryRow(e.sessionContext, expressionTypesSQL, table, createSQL).Scan(&hasUntrustedType); !hasUntrustedType {
+		return err == nil, err
+	}
+	owner, err := e.loadOwnerForDDL(table)
+	return err == nil && owner.IsConfined(), err
 }
 
 // hasRowsIn reports whether rowsSQL, the text after FROM in a query of table, selects a row.

@@ -109,7 +109,7 @@ var codePattern = regexp.MustCompile(`(?s)\(.*(DISTINCT FROM|NULLIF\(|CASE|[^\d\
 
 // newRestoration returns the statement for the deparsed definition of a constraint or an index of table.
 func newRestoration(createSQL string, table pg.OID) ddl.Statement {
-	statement := ddl.Statement{SQL: createSQL, AddsCode: codePattern.MatchString(createSQL)}
+	statement := ddl.Statement{SQL: createSQL, DeparsedTable: table, AddsCode: codePattern.MatchString(createSQL)}
 	// The server itself builds an index and tests a foreign key as the owner.
 	if strings.HasPrefix(createSQL, "ALTER TABLE ") && strings.Contains(createSQL, " CHECK (") {
 		statement.ScannedTable = table

@@ -139,7 +139,6 @@ func explainLoss(ctx context.Context, subscription *config.Subscription, cause e
 // CheckTables returns for each table the reason why the subscriber cannot receive its rows, or nil. The
 // connection's client_encoding must be that of the tables' names.
 func CheckTables(ctx context.Context, conn *pgx.Conn, tables []*schema.Table) (reasons []error, err error) {
-	const maxLockedTableCount = 200
 	for chunk := range slices.Chunk(tables, maxLockedTableCount) {
 		chunkReasons, err := target.Check(ctx, conn, chunk)
 		if err != nil {
@@ -148,4 +147,19 @@ func CheckTables(ctx context.Context, conn *pgx.Conn, tables []*schema.Table) (r
 		reasons = append(reasons, chunkReasons...)
 	}
 	return reasons, nil
+}
+
+// maxLockedTableCount limits the definitions that one transaction reads.
+const maxLockedTableCount = 200
+
+// ListConfinementWarnings is target.ListConfinementWarnings for any number of tables.
+func ListConfinementWarnings(ctx context.Context, conn *pgx.Conn, tables []*schema.Table) (warnings []string, err error) {
+	for chunk := range slices.Chunk(tables, maxLockedTableCount) {
+		chunkWarnings, err := target.ListConfinementWarnings(ctx, conn, chunk)
+		if err != nil {
+			return nil, err
+		}
+		warnings = append(warnings, chunkWarnings...)
+	}
+	return warnings, nil
 }

@@ -71,6 +71,9 @@ SELECT ARRAY(SELECT DISTINCT ROW(member, name, refclassid, refobjid)::text FROM 
 // functions that they have now. A statement with AddsCode is parsed with the user's search_path, which can hide those or lack them.
 // The attempt is rolled back.
 func (e *ddlRunner) isRecreatedExactly(table pg.OID, dropSQL string, creation ddl.Statement) (isExact bool, err error) {
+	if canParse, err := e.canParseAgain(table, creation.SQL); !canParse {
+		return false, err
+	}
 	if !creation.AddsCode {
 		return true, nil
 	}

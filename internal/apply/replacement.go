@@ -52,7 +52,7 @@ func (e *ddlRunner) installRefill(staged *refill) error {
 	if err != nil || endSQL == "" {
 		return err
 	}
-	_, err = e.executeScan(newUnvalidatedRestoration(endSQL))
+	_, err = e.executeScan(newUnvalidatedRestoration(endSQL, staged.previous.OID))
 	return err
 }
 
@@ -117,7 +117,7 @@ func (e *ddlRunner) suspendConstraints(staged *refill, columns []string) (endSQL
 		return "", err
 	}
 	// Without an exact definition or the privilege, only a row that violates a constraint is a conflict.
-	if isExact, err := e.isRecreatedExactly(staged.previous.OID, constraints.StartSQL, newUnvalidatedRestoration(constraints.EndSQL)); !isExact {
+	if isExact, err := e.isRecreatedExactly(staged.previous.OID, constraints.StartSQL, newUnvalidatedRestoration(constraints.EndSQL, staged.previous.OID)); !isExact {
 		return "", err
 	}
 	if refusal, err := tryStatement(e.sessionContext, e.store.Conn, constraints.StartSQL); refusal != nil || err != nil {
@@ -127,7 +127,11 @@ func (e *ddlRunner) suspendConstraints(staged *refill, columns []string) (endSQL
 }
 
 // newUnvalidatedRestoration is newRestoration for NOT VALID constraints, which scan no table.
-func newUnvalidatedRestoration(createSQL string) ddl.Statement { return newRestoration(createSQL, 0) }
+func newUnvalidatedRestoration(createSQL string, table pg.OID) ddl.Statement {
+	statement := newRestoration(createSQL, table)
+	statement.ScannedTable = 0
+	return statement
+}
 
 func (e *ddlRunner) insertRefill(staged *refill) error {
 	source := staged.table.Source

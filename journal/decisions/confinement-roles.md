@@ -68,10 +68,27 @@ With the executor removed for tables without known code, the scenario for a new 
 All tables of an ordinary owner now have the executor's cost and lose `COPY`, as do a superuser's tables with another role's type or partition. A trigger of such a
 superuser's table loses its privileges, because one statement has one role. A table with a `jsonpath` column plans each confined statement. Nothing was timed.
 
-## What remains
+## Independent test
 
-Neither case was reproduced.
+A model that had not written the mechanism tested it. The author had left two cases open by reading, and both were real; `type_owners.txt` has their scenarios.
 
-- DDL that gives a column another role's enum runs as the applier's role if the table's owner is privileged, or lacks a privilege for it. The enum's owner could give that name to a domain in between.
-  Treating enums like domains would stop such DDL, because an enum has no base type to fall back to.
-- A cast that an owner creates during a copy can be reached by a `CHECK` of the staging table that converts an enum to JSON.
+| Found | Before the fix | Fix |
+|---|---|---|
+| An enum's owner gives its name to a domain while `ADD COLUMN` runs on a superuser's table | The domain's function ran as `postgres` | The applier locks the catalog rows of the enum, its array and its schema `FOR SHARE`, and resolves the name again. A role that is no superuser cannot, and stops |
+| An owner creates a cast to `json` during a copy | The staging table's `CHECK` ran it as `postgres` | A table with such an expression gets an unmapped staging table |
+| A conversion from or to such a type looks up casts, and parses its dependent expressions again | By reading | It stops unless a less privileged owner can run it |
+| A constraint or index that the publisher creates again is parsed from its text | By reading | With such a type it is parsed as the owner, or stays in place during the transaction |
+
+| Option for DDL | Result |
+|---|---|
+| Stop at every such enum | A new column is common, and the row locks make that stop unnecessary |
+| Rename or update the type in the applier's transaction | Not built: a second prepared transaction would wait for the first one's verdict. Shared row locks do not conflict, which a scenario shows |
+| Lock `pg_cast` | Not built: `CREATE CAST` releases its lock before it commits |
+| Give the table to the confinement role for one statement | Not built: the code could leave a rule, which later runs with the privileges of the real owner |
+
+Until its verdict, a prepared `ADD COLUMN` with such locks delays any `GRANT` on that schema, and any change of the enum's name or owner.
+
+These uses worked: freight of an ordinary owner with prepared transactions and applier kills, as a superuser and with the manual's roles; batches on a table without a key; a restore
+without the confinement role; `uninstall` after it; a prepared rewrite without `CREATE` on the schema; and the remedy for a conversion to another role's domain. `check` now warns about a function that a confinement role runs.
+
+Not examined: the owner of a schema can drop and replace another role's objects in it. The guards consider only the owners of tables and types.

@@ -164,6 +164,7 @@ func (g *Generator) ConvertLosslessly(change *schema.TableChange) {
 		statement := g.addStatement("ALTER TABLE %s %s", owner, strings.Join(clauses[owner], ", "))
 		statement.HierarchyRoot, statement.Subject, statement.IsConversion = owner, subjects[owner], true
 		statement.ScannedTable, statement.NeedsNewRows = subjects[owner].Relation, change.Rewrite.FileNode != 0
+		statement.ConvertedColumns = subjects[owner].Columns
 		for _, column := range newColumns[owner] {
 			statement.addNewType(subjects[owner].Relation, column)
 		}
@@ -192,6 +193,6 @@ func (g *Generator) ConvertEmptyColumn(change *schema.TableChange, conversion Co
 	clause := conversion.formatClause() + " USING " + column.quoteName() + "::text::" + conversion.FormatType()
 	statement := g.addStatement("%s", formatBlock("#variable_conflict use_column "+fmt.Sprintf(body, column.Owner, column.quoteName(), conversion.FormatType(), clause)))
 	statement.HierarchyRoot, statement.Subject, statement.IsConversion = column.Owner, column.getSubject(), true
-	statement.ScannedTable = column.OwnerOID
+	statement.ScannedTable, statement.ConvertedColumns = column.OwnerOID, []int16{column.OwnerNumber}
 	statement.addNewType(column.OwnerOID, conversion.After)
 }

@@ -41,6 +41,10 @@ type Statement struct {
 	IsConversion  bool // it changes the types of the columns of Subject
 	// ScannedTable is a table whose expressions the statement evaluates, or 0.
 	ScannedTable pg.OID
+	// ConvertedColumns holds the numbers of the columns of ScannedTable whose types the statement changes.
+	ConvertedColumns []int16
+	// DeparsedTable is the table whose constraint or index the statement creates again from its text, or 0.
+	DeparsedTable pg.OID
 	// AddsCode reports that the statement adds an expression whose meaning can depend on search_path or the role.
 	AddsCode bool
 	// NewTypes lists, as SQL, the user-defined types that the statement gives columns of AlteredTable. It evaluates their constraints.

@@ -218,6 +218,7 @@ func (g *Generator) ReplaceTypes(typeSQL string, columns ...*Column) {
 	for _, column := range columns {
 		statement := g.alterColumn(column, "TYPE "+typeSQL)
 		statement.ScannedTable, statement.IgnoredStates = column.OwnerOID, []string{sqlconn.CodeInsufficientPrivilege, stateNotSupported}
+		statement.ConvertedColumns = []int16{column.OwnerNumber}
 	}
 }
 

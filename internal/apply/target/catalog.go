@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -351,6 +352,20 @@ func Check(ctx context.Context, conn *pgx.Conn, sources []*schema.Table) (reason
 		reasons = append(reasons, reason)
 	}
 	return reasons, err
+}
+
+// ListConfinementWarnings returns a warning for each table whose functions a confinement role runs in place of a more privileged owner.
+// Only a call shows whether they need other privileges.
+func ListConfinementWarnings(ctx context.Context, conn *pgx.Conn, sources []*schema.Table) (warnings []string, err error) {
+	definitions, err := readSourceDefinitions(ctx, conn, sources, 0)
+	for index, d := range definitions {
+		code := d.listWriteCode(sources[index])
+		if functions := listFunctions(code); len(functions) > 0 && d.chooseExecutorRole(code, accessRows) == roleConfinement {
+			warnings = append(warnings, fmt.Sprintf("writing table %s calls the function %s as the confinement role %s, because %s can add functions to the table; "+
+				"the subscription stops if that function needs other privileges", sources[index].Name, functions[0].FunctionName, d.confinementRole.Name, strings.Join(d.controllingRoles, " and ")))
+		}
+	}
+	return warnings, err
 }
 
 func readSourceDefinitions(ctx context.Context, conn *pgx.Conn, sources []*schema.Table, lockTimeout time.Duration) ([]*definition, error) {

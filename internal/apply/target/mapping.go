@@ -11,10 +11,13 @@ import (
 )
 
 // userDependencySQL tests whether a column, default or constraint of the table $1 uses a function, operator or type to which
-// a role can later add code. Enums and the base types of extensions have none.
+// a role can later add code. Enums and the base types of extensions have none, except in a conversion to JSON, which looks for a cast at each call.
 const userDependencySQL = `SELECT EXISTS (SELECT FROM (SELECT 'pg_catalog.pg_class'::regclass::oid, $1::oid
 		UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_attrdef WHERE adrelid = $1 UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_constraint WHERE conrelid = $1
-		UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_statistic_ext WHERE stxrelid = $1) objects (class, id) WHERE pgfanout.has_user_dependency(class, id))`
+		UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_statistic_ext WHERE stxrelid = $1) objects (class, id) WHERE pgfanout.has_user_dependency(class, id))
+	OR EXISTS (SELECT FROM (SELECT conbin::text FROM pg_catalog.pg_constraint WHERE conrelid = $1 UNION ALL SELECT adbin::text FROM pg_catalog.pg_attrdef WHERE adrelid = $1) expressions (tree)
+		WHERE tree ~* ':\w*typ\w* \d{5}' AND (tree ~ '\{JSON' OR EXISTS (SELECT FROM pg_catalog.regexp_matches(tree, 'funcid (\d+)', 'g') called
+			JOIN pg_catalog.pg_proc p ON p.oid = called[1]::oid WHERE proname ~ 'json' AND provolatile <> 'i')))`
 
 // isCastFromText reports whether a write converts text to a type whose owner can create a cast for that.
 func isCastFromText(column Column) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/schema"
@@ -40,4 +41,12 @@ func (c *checker) checkSubscriberComparison(ctx context.Context, conn *pgx.Conn,
 		return err
 	}
 	return c.checkComparisonGrants(ctx, conn, "subscriber", oid)
+}
+
+func (c *checker) checkConfinedFunctions(ctx context.Context, conn *pgx.Conn, tables []*schema.Table) error {
+	warnings, err := apply.ListConfinementWarnings(ctx, conn, tables)
+	for _, warning := range warnings {
+		c.addEncodedFinding(SeverityWarning, warning, "give the table, its partitions and its types the same owner")
+	}
+	return err
 }
