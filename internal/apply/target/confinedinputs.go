@@ -13,8 +13,8 @@ import (
 // EXECUTE accepts no parameters of its caller, so those of a statement reach an executor as literals. Values that a
 // literal cannot carry pass through a cursor, at the cost of planning the statement each time.
 
-// maxLiteralSize keeps the literals of a statement, whose escapes can be nested twice, below the server's limit of 1 GiB.
-const maxLiteralSize = 128 << 20
+// maxLiteralSize limits the memory of the backend, which needs about 18 times the size of literals with many quotes.
+const maxLiteralSize = 8 << 20
 
 // parameterCursorBlock runs the statement %[1]s with the fields %[2]s of the cursor's row.
 const parameterCursorBlock = `DECLARE source pg_catalog.refcursor := 'pgfanout_parameters'; parameters record;
