@@ -69,6 +69,15 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 		return err
 	}
 	staged := changed.refill
+	if shouldStage, err := e.shouldStageRewrite(change, table); err != nil {
+		return err
+	} else if !shouldStage {
+		changed.refill = nil
+		if err = e.saveSelectedRows(table, staged.condition, target.SaveDeleted); err != nil {
+			return err
+		}
+		return e.executeWrite(table, "DELETE FROM "+table.GetSQLName()+" WHERE "+staged.condition)
+	}
 	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
 	staged.change, staged.previous = change, table
 	if table.HasLocalValues(change) {
@@ -83,6 +92,39 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 		return err
 	}
 	return e.writeWithoutTriggers(staged, func() error { return e.deleteReplacedRows(table, staged.condition) })
+}
+
+// unstageableTypeSQL tests whether a column of table $1, or one of the types $2, has an untrusted type that is more than an enum or an array of
+// one, below its domains. The applier's role writes a staging table, and would run the code of that type's owner.
+const unstageableTypeSQL = `WITH RECURSIVE types AS (
+		SELECT atttypid AS type, false AS is_element FROM pg_attribute WHERE attrelid = $1 AND atttypid >= 16384 UNION SELECT to_regtype(unnest($2::text[])), false
+		UNION SELECT greatest(typbasetype, typelem), typtype <> 'd' FROM types JOIN pg_type ON oid = type WHERE NOT is_element
+	)
+	SELECT pgfanout.find_untrusted_type(ARRAY(SELECT type FROM types JOIN pg_type ON oid = type WHERE typtype IN ('c', 'r', 'm') OR typtype = 'd' AND is_element)) IS NOT NULL`
+
+// shouldStageRewrite reports whether a rewrite compares the previous rows with the new rows. Otherwise it saves all previous rows. That
+// suffices for a table without local values, triggers and NOT VALID constraints, and is necessary if its executor cannot use a staging table.
+func (e *ddlRunner) shouldStageRewrite(change *schema.TableChange, table *ddl.Table) (bool, error) {
+	owner, err := e.loadOwner(table.OID)
+	if err != nil || !owner.IsConfined() || table.HasLocalValues(change) {
+		return true, err
+	}
+	var typeNames []string
+	for _, column := range change.After.Table.Columns {
+		if column.Type.OID >= pg.FirstNormalOID {
+			typeNames = append(typeNames, ddl.FormatType(column.Type, -1))
+		}
+	}
+	var hasUnstageableType bool
+	if err = e.store.Conn.QueryRow(e.sessionContext, unstageableTypeSQL, table.OID, typeNames).Scan(&hasUnstageableType); err != nil {
+		return false, err
+	}
+	if !hasUnstageableType && (e.header.Kind != entry.Prepare || !owner.SharesRowsThroughTemporaryView()) {
+		return true, nil
+	}
+	triggers, triggerErr := ddl.ReadTriggerSuspension(e.sessionContext, e.store.Conn, table.OID)
+	constraints, constraintErr := ddl.ReadConstraintSuspension(e.sessionContext, e.store.Conn, table.OID)
+	return triggers.StartSQL+constraints.StartSQL != "", cmp.Or(triggerErr, constraintErr)
 }
 
 // planPairing reads outside the entry's transaction, whose conversions may have replaced the table's files.

@@ -152,7 +152,7 @@ func (t *Table) ShareRows(listStatements func(sources ...string) []string, sourc
 		return listStatements(sources...)
 	}
 	namespace := "pg_temp"
-	if t.definition.relation.CanCreateInSchema {
+	if !t.SharesRowsThroughTemporaryView() {
 		namespace = pg.QuoteIdentifier(t.Source.Name.Namespace) // a prepared transaction cannot use a temporary view
 	}
 	var creation, removal string
@@ -163,6 +163,11 @@ func (t *Table) ShareRows(listStatements func(sources ...string) []string, sourc
 		removal += "DROP VIEW " + views[index] + " CASCADE;"
 	}
 	return slices.Concat([]string{creation}, listStatements(views...), listTriggerFirings([]*executor{t.executor}, true), []string{removal})
+}
+
+// SharesRowsThroughTemporaryView reports whether ShareRows prevents PREPARE TRANSACTION.
+func (t *Table) SharesRowsThroughTemporaryView() bool {
+	return t.IsConfined() && !t.definition.relation.CanCreateInSchema
 }
 
 // ConfineBulkStatement combines ShareRows and ConfineStatement for one statement of pgfanout.execute_bulk.
