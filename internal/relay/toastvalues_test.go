@@ -131,3 +131,22 @@ func TestLockedToastRelationDelaysNoOtherTable(t *testing.T) {
 		t.Errorf("expected no lock of the relay, actual %s", count)
 	}
 }
+
+// The collector needs longer for the requests of the table "slow" than it keeps a snapshot, because each is a batch that waits for a lock.
+func TestQueuedToastValuesDelayNoOtherTable(t *testing.T) {
+	t.Parallel()
+	options := newMovedDocumentOptions()
+	options.PublisherSQL += `; CREATE TABLE slow (LIKE document INCLUDING ALL); INSERT INTO slow VALUES (1, 1, repeat('x', 1100000));
+		CREATE PUBLICATION other FOR TABLE slow WHERE (region = 2)`
+	top := topology.StartForTest(t, options)
+	top.RequireConverged(t)
+	requireNoError(t, top.Relays[0].Stop(t.Context())) // the relay forgets the values of recent WAL
+	requireNoError(t, top.Relays[0].Start())
+	moveDocument(t, top, 1)
+	top.Publisher.MustExec(t, "BEGIN; REINDEX TABLE slow;"+strings.Repeat("UPDATE slow SET region = region + 1;", 300)+"PREPARE TRANSACTION 'lock'")
+	moveDocument(t, top, 2)
+	top.RequireConverged(t)
+	if log := top.Subscribers[0].Applier.ReadLog(); strings.Contains(log, "TOAST") {
+		t.Errorf("expected no copy for a TOAST value, actual log:\n%s", log)
+	}
+}

@@ -54,6 +54,8 @@ type Collector struct {
 	progress chan struct{} // is closed and replaced when queue shrinks
 	wake     chan struct{}
 
+	priorityReads chan priorityRead
+
 	stop context.CancelFunc
 	done chan struct{}
 
@@ -68,7 +70,7 @@ type Collector struct {
 func (v *Values) StartCollector(ctx context.Context, options CollectorOptions) *Collector {
 	c := &Collector{
 		CollectorOptions: options, values: v, recent: ring{directory: v.options.DataDirectory, capacity: min(options.MaxFileSize, maxRingSize)},
-		progress: make(chan struct{}), wake: make(chan struct{}, 1), done: make(chan struct{}),
+		progress: make(chan struct{}), wake: make(chan struct{}, 1), done: make(chan struct{}), priorityReads: make(chan priorityRead),
 		ringFailures: task.NewFailureLog(v.options.Logger, "keep a recent TOAST value"), failures: task.NewFailureLog(v.options.Logger, "save TOAST values"),
 	}
 	var err error
@@ -151,10 +153,13 @@ func (c *Collector) run(ctx context.Context) {
 		if len(batch) > 0 {
 			c.saveValues(ctx, batch)
 			c.finishBatch(len(batch))
+			c.servePriorityReads(ctx)
 			continue
 		}
 		select {
 		case <-c.wake:
+		case read := <-c.priorityReads:
+			read.result <- nil // the queue has been handled
 		case <-ticker.C:
 		case <-ctx.Done():
 		}
@@ -273,7 +278,8 @@ func (c *Collector) closeSnapshots() {
 	}
 }
 
-func (c *Collector) saveValues(ctx context.Context, batch []request) {
+// readValues returns the stored form of each request's value, or nil.
+func (c *Collector) readValues(ctx context.Context, batch []request) [][]byte {
 	values := make([][]byte, len(batch))
 	for index, requested := range batch {
 		values[index] = c.recent.findValue(requested.ToastReference)
@@ -281,7 +287,11 @@ func (c *Collector) saveValues(ctx context.Context, batch []request) {
 	if c.snapshots != nil {
 		c.recordSnapshotError(ctx, c.snapshots.readValues(ctx, batch, values))
 	}
-	for index, stored := range values {
+	return values
+}
+
+func (c *Collector) saveValues(ctx context.Context, batch []request) {
+	for index, stored := range c.readValues(ctx, batch) {
 		if stored != nil {
 			c.failures.Record(c.values.store.appendValue(batch[index].ToastReference, stored))
 		}

@@ -102,9 +102,15 @@ func (v *Values) fetchValue(ctx context.Context, requested request) (*spool, err
 	waitCtx, cancel := context.WithTimeout(ctx, collectorTimeout)
 	defer cancel()
 	collector := v.collector.Load()
-	isCollected := collector.waitForRecord(waitCtx, requested.RecordLSN)
+	stored, isCollected := collector.waitForValue(waitCtx, requested)
 	readSaved := func() (*spool, error) {
-		return v.spoolValue(requested, &v.savedCount, func(output io.Writer) error { return v.store.copyValue(output, requested.ToastReference) })
+		return v.spoolValue(requested, &v.savedCount, func(output io.Writer) error {
+			if stored == nil {
+				return v.store.copyValue(output, requested.ToastReference)
+			}
+			_, err := output.Write(stored)
+			return err
+		})
 	}
 	value, err := readSaved()
 	if err == nil {
@@ -114,8 +120,10 @@ func (v *Values) fetchValue(ctx context.Context, requested request) (*spool, err
 		v.options.Logger.Warn("cannot read a saved TOAST value", "lsn", requested.RecordLSN, "error", err)
 	}
 	value, err = v.spoolValue(requested, &v.publisherCount, func(output io.Writer) error { return v.current.copyValue(ctx, output, requested) })
-	if errors.Is(err, ErrUnavailable) && !isCollected && collector.waitForRecord(ctx, requested.RecordLSN) {
-		value, err = readSaved()
+	if errors.Is(err, ErrUnavailable) && !isCollected {
+		if stored, isCollected = collector.waitForValue(ctx, requested); isCollected {
+			value, err = readSaved()
+		}
 	}
 	if errors.Is(err, ErrUnavailable) && ctx.Err() != nil {
 		return nil, ctx.Err()
