@@ -60,8 +60,9 @@ func connectReader(ctx context.Context, primary hosts.Primary, lockTimeout time.
 	conn, err := primary.Host.Connect(ctx, sqlconn.Settings{
 		"application_name": applicationName, "enable_seqscan": "off", "jit": "off", "max_parallel_workers_per_gather": "0",
 		"lock_timeout": fmt.Sprint(lockTimeout.Milliseconds()), "statement_timeout": fmt.Sprint(queryTimeout.Milliseconds()),
-		// The server releases the snapshot of a paused relay.
+		// The server releases the snapshot of a paused or unreachable relay. Only tcp_user_timeout interrupts a blocked send.
 		"idle_in_transaction_session_timeout": fmt.Sprint((maxSnapshotAge + 2*queryTimeout).Milliseconds()),
+		"tcp_user_timeout":                    fmt.Sprint((2 * queryTimeout).Milliseconds()),
 	})
 	if err != nil {
 		return nil, err
