@@ -59,3 +59,25 @@ These are single runs on a machine with a load average above 70, so the times ar
 - That a PREPARE can always read its value, because the old row is still live. It cannot if it has written that value itself.
 - That the first tests read the publisher. The relay starts at the last checkpoint's WAL, and so had their values from there. They now restart it first.
 - That a failover keeps every value below the fork. The relay can prove the shared history only up to its last fingerprint, and discards the values after that.
+
+## Independent test
+
+A model that had not written the mechanism ran freight with two relays, two warehouses, a synchronous standby and the manual's minimal role, whose defaults had timeouts of 1 s for
+transactions. A writer moved 22 rows a second in five ways: alone, overwritten in the same or the next transaction, prepared, and rolled back. It stored each value's hash in the row,
+and a reader and a trigger on each subscriber compared the two. The three runs used PostgreSQL 18 with pglz, 15 with lz4, and 15 with partitions. The machine was busy, so the times are only hints.
+
+| Case | Result |
+|---|---|
+| No fault, and the kill of either relay | No copy, and at most 0.55 s of lag |
+| An applier's kill, VACUUM, the publisher's restart, and a failover | No copy |
+| A backlog of up to 2 minutes | The snapshots stayed 0.2 s old |
+| VACUUM FULL under that load | Four of six lost one to three values, and copied the table. A rewrite gives the chunks its own XID, so the older snapshots lack them. |
+| All of these | No wrong value, and equal tables at the end |
+| `CREATE INDEX CONCURRENTLY`, `REINDEX CONCURRENTLY`, `DETACH CONCURRENTLY`, `TRUNCATE` | At most 0.9 s on an idle publisher with small tables |
+| One row of an unpublished table, updated by one client | Little difference at 1,000 updates a second, but a maximum of 9,000 a second in place of 19,000. Renewing the snapshots every 25 ms did not help. |
+
+It found two defects.
+
+- **A bulk UPDATE delayed other tables.** Five updates of the key of 400 MB, in a filtered table that no subscription had, delayed another table's moves by 19.7 s, because the collector's queue is in LSN order.
+  Beyond 20 s they cost a copy. The collector now serves waiting streams between two batches, and the same run has 0.13 s.
+- **A relay that was paused during a send kept its snapshot without a limit.** The buffers of the loopback interface hid that. The connections now set `tcp_user_timeout`.
