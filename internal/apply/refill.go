@@ -94,19 +94,19 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 	return e.writeWithoutTriggers(staged, func() error { return e.deleteReplacedRows(table, staged.condition) })
 }
 
-// unstageableTypeSQL tests whether a column of table $1, or one of the types $2, has an untrusted type that is more than an enum or an array of
-// one, below its domains. The applier's role writes a staging table, and would run the code of that type's owner.
+// unstageableTypeSQL selects 0, or an untrusted type in the composite types, ranges and arrays of domains among the columns of table $1
+// and the types $2. The applier's role writes a staging table, and would run the code of that type's owner.
 const unstageableTypeSQL = `WITH RECURSIVE types AS (
 		SELECT atttypid AS type, false AS is_element FROM pg_attribute WHERE attrelid = $1 AND atttypid >= 16384 UNION SELECT to_regtype(unnest($2::text[])), false
 		UNION SELECT greatest(typbasetype, typelem), typtype <> 'd' FROM types JOIN pg_type ON oid = type WHERE NOT is_element
 	)
-	SELECT pgfanout.find_untrusted_type(ARRAY(SELECT type FROM types JOIN pg_type ON oid = type WHERE typtype IN ('c', 'r', 'm') OR typtype = 'd' AND is_element)) IS NOT NULL`
+	SELECT coalesce(pgfanout.find_untrusted_type(ARRAY(SELECT type FROM types JOIN pg_type ON oid = type WHERE typtype IN ('c', 'r', 'm') OR typtype = 'd' AND is_element)), 0)`
 
 // shouldStageRewrite reports whether a rewrite compares the previous rows with the new rows. Otherwise it saves all previous rows. That
 // suffices for a table without local values, triggers and NOT VALID constraints, and is necessary if its executor cannot use a staging table.
 func (e *ddlRunner) shouldStageRewrite(change *schema.TableChange, table *ddl.Table) (bool, error) {
 	owner, err := e.loadOwner(table.OID)
-	if err != nil || !owner.IsConfined() || table.HasLocalValues(change) {
+	if err != nil || !owner.IsConfined() {
 		return true, err
 	}
 	var typeNames []string
@@ -115,16 +115,20 @@ func (e *ddlRunner) shouldStageRewrite(change *schema.TableChange, table *ddl.Ta
 			typeNames = append(typeNames, ddl.FormatType(column.Type, -1))
 		}
 	}
-	var hasUnstageableType bool
-	if err = e.store.Conn.QueryRow(e.sessionContext, unstageableTypeSQL, table.OID, typeNames).Scan(&hasUnstageableType); err != nil {
+	var unstageableType pg.OID
+	if err = e.store.Conn.QueryRow(e.sessionContext, unstageableTypeSQL, table.OID, typeNames).Scan(&unstageableType); err != nil {
 		return false, err
 	}
-	if !hasUnstageableType && (e.header.Kind != entry.Prepare || !owner.SharesRowsThroughTemporaryView()) {
+	if unstageableType == 0 && (e.header.Kind != entry.Prepare || !owner.SharesRowsThroughTemporaryView()) {
 		return true, nil
 	}
 	triggers, triggerErr := ddl.ReadTriggerSuspension(e.sessionContext, e.store.Conn, table.OID)
 	constraints, constraintErr := ddl.ReadConstraintSuspension(e.sessionContext, e.store.Conn, table.OID)
-	return triggers.StartSQL+constraints.StartSQL != "", cmp.Or(triggerErr, constraintErr)
+	needsStaging := table.HasLocalValues(change) || triggers.StartSQL+constraints.StartSQL != ""
+	if err = cmp.Or(triggerErr, constraintErr); err == nil && needsStaging && unstageableType != 0 {
+		err = target.ConvertRaisedFailure(e.executeSQL("SELECT pgfanout.refuse_untrusted_type($1, $2::oid, false)", table.OID, unstageableType))
+	}
+	return needsStaging, err
 }
 
 // planPairing reads outside the entry's transaction, whose conversions may have replaced the table's files.

@@ -90,6 +90,7 @@ Until its verdict, a prepared `ADD COLUMN` with such locks delays any `GRANT` on
 
 A row of 64 MiB, half of it quotes, took 1,158 MiB in the backend as a literal, and 295 MiB through the cursor, which now carries everything over 8 MiB.
 Staging every rewrite had stopped an owner's table with an array of a domain, and a prepared rewrite without `CREATE` on the schema. Such a rewrite now saves all previous rows instead of comparing them.
+If it needs its staging table, which the applier's role writes, a composite type, range or array of a domain stops it: by reading, the type's owner could add a constraint meanwhile.
 
 These uses worked: a hypertable of an ordinary owner; freight of an ordinary owner with prepared transactions and applier kills, as a superuser and with the manual's roles; batches on a table without a key; a restore
 without the confinement role; `uninstall` after it; and the remedy for a conversion to another role's domain. `check` now warns about a function that a confinement role runs.
