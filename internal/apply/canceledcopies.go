@@ -90,8 +90,7 @@ func (b *tableBinder) checkRemainingLeaves(omittedLeaves []entry.RemainingLeaf) 
 		if err != nil {
 			return err
 		}
-		_, isBelow := descendants[name]
-		isSeparate := root != 0 && !isBelow
+		isSeparate := root != 0 && !descendants[name].IsPartition
 		if isSeparate {
 			separateLeaves = append(separateLeaves, leaf)
 		}

@@ -58,8 +58,10 @@ type TablePosition struct {
 	// OIDs of its retired partitions.
 	IsParent      bool     `json:"is_parent,omitzero"`
 	RetiredLeaves []pg.OID `json:"retired_leaves,omitzero"`
-	// IsSeparate reports that the table is retired, and that the subscription writes no table below it.
-	IsSeparate bool `json:"is_separate,omitzero"`
+	// HasLayout reports that AttachedTables is valid. That field has the publisher's OIDs of the partitions of the retired table, at any
+	// level, that the subscription writes. An inheritance child is no partition, because it gets no rows through its parent.
+	HasLayout      bool     `json:"has_layout,omitzero"`
+	AttachedTables []pg.OID `json:"attached_tables,omitzero"`
 }
 
 // StreamRequest opens the stream of one subscription. The relay takes the publications and

@@ -26,9 +26,9 @@ type Departure struct {
 	StoredState *schema.State
 	// HasLaterRows reports that the output for a held stream can have rows of the target after its departure.
 	HasLaterRows bool
-	// IsParent, IsSeparate and RetiredLeaves are as in protocol.TablePosition.
-	IsParent, IsSeparate bool
-	RetiredLeaves        []pg.OID
+	// These fields are as in protocol.TablePosition.
+	IsParent, HasLayout           bool
+	RetiredLeaves, AttachedTables []pg.OID
 
 	canceled canceledCopy
 }

@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -17,6 +18,10 @@ import (
 
 // errSeveralTargets directs a row to processParts.
 var errSeveralTargets = errors.New("the row belongs to a leaf and to its former root")
+
+// errSeparateLeaf rejects the rows that a root could route into a partition that is in the slice.
+var errSeparateLeaf = failure.New(failure.CodeCopyRequired, "it has left the publication, and a prepared transaction has rows of a published partition "+
+	"that is a separate table on the subscriber, while others are attached; attach that table too, or a resync continues without those rows in the root")
 
 // leafLayout is what a filter for a Copy entry knows and assumes about such leaves.
 type leafLayout struct{ separateLeaves, omittedLeaves []entry.RemainingLeaf }
@@ -44,7 +49,8 @@ func (f *Filter) needsLeafChanges(root *Table, source pg.OID) bool {
 }
 
 // addFormerRoots takes the route of a Prepare entry that is sent again. The result also delivers the rows to each root that has
-// left the slice since, unless the subscriber has the route's target below that root.
+// left the slice since, unless the subscriber has the route's target as a partition of that root. It rejects them if the root
+// has other partitions that are in the slice.
 func (f *Filter) addFormerRoots(r *route) (*route, error) {
 	relation, exists := f.state.Relations.Find(r.target.Table.OID)
 	if !exists || r.prepared != nil {
@@ -57,12 +63,19 @@ func (f *Filter) addFormerRoots(r *route) (*route, error) {
 			return nil, err
 		}
 		source, isSource := root.findSource(r.input.OID)
-		if !isSource || departure.IsParent || !departure.IsSeparate && !f.needsLeafChanges(root, r.input.OID) {
+		if !isSource || departure.HasLayout && slices.Contains(departure.AttachedTables, r.target.Table.OID) ||
+			!departure.HasLayout && !f.needsLeafChanges(root, r.input.OID) {
 			continue
 		}
 		part, err := f.restorePreparedActions(root.newRoute(source, r.input, false), *root.state)
 		if err != nil {
 			return nil, err
+		}
+		if departure.HasLayout && len(departure.AttachedTables) > 0 {
+			if f.isRequested[departure.Name] {
+				continue
+			}
+			part.rejectChanges(part.wrapError(errSeparateLeaf))
 		}
 		parts = append(parts, part)
 	}

@@ -15,11 +15,19 @@ The stop also blocked an existing scenario, and missed a leaf that is published 
 
 **Fix.** The relay asks instead of assuming. The layout of a leaf that is being copied is known only at the end of the Copy entry, after its DDL. That entry therefore lists
 the leaves whose changes it omits from a root. If one of those is not below its root, the applier rolls back and requests the entry again, naming that leaf.
-For a PREPARE that is sent again later, the request tells that no table of the slice is below the retired root, and each row of such a leaf goes to both tables.
-
-**Not covered.** A root that has one table of the slice below it, and another of its leaves as a separate table, gets no resent rows of the second leaf,
-because the root could route them into the first.
+For a PREPARE that is sent again later, the request lists the tables of the slice that are partitions of the retired root. If there are none, each row of a leaf goes to both tables.
 
 **Test.** `testbed/bugs/partitions/retired_root_lacks_changes_of_remaining_leaf.sh`, and the scenarios `remaining leaf` in `testbed/compat/testdata/departed_roots.txt`.
 
 **Cost.** One more attempt of the Copy entry in that layout.
+
+## Independent test
+
+A model that had not written the fix switched publications from a root to its leaves, with transactions in doubt and a killed applier. The script fails in both variants with release 0.4.0,
+and its controls pass. The subscribers with the publisher's partitions (one and two levels) and with an ordinary root were correct. Two other layouts silently lost rows:
+
+- **One attached and one separate leaf.** The root got no resent rows of the separate leaf. It cannot take them either, because its bounds may differ from the publisher's and route them
+  into the attached leaf, which is in the slice. The subscription now stops at such a row. Attaching the separate table in place of the root's own partition loses nothing,
+  and `resync --table ROOT` continues without the rows in the root. Exact delivery would need a comparison of the bounds at every level, and was not tried.
+- **A leaf that inherits from an ordinary root.** The root lost the resent rows of *all* leaves. A former root is not retired while a table of the slice is below it, and only a partitioned one was
+  then reported to the relay. An inheritance child also counted as a partition, although it gets no rows through its parent. Correcting only the second cause left the scenario failing.

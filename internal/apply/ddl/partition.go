@@ -220,8 +220,9 @@ func ReadColumnAddition(ctx context.Context, conn *pgx.Conn, source, destination
 
 // Descendant is a partition or an inheritance child, at any level.
 type Descendant struct {
-	OID      pg.OID
-	IsDirect bool
+	OID         pg.OID
+	IsDirect    bool
+	IsPartition bool // false for an inheritance child
 }
 
 // descendantsSQL defines tree as the table $1, at depth 0, and its descendants. It takes no lock.
@@ -237,12 +238,13 @@ func HasLeaf(ctx context.Context, conn *pgx.Conn, table pg.OID) (hasLeaf bool, e
 
 // ReadDescendants returns the descendants of a table.
 func ReadDescendants(ctx context.Context, conn *pgx.Conn, table pg.OID) (map[schema.TableName]Descendant, error) {
-	rows, _ := conn.Query(ctx, descendantsSQL+`SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text, oid, depth = 1
+	rows, _ := conn.Query(ctx, descendantsSQL+`SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text, oid, depth = 1,
+		(SELECT relkind = 'p' FROM pg_class WHERE oid = $1)
 		FROM tree WHERE depth > 0`, table) // ForEachRow returns the error
 	descendants := map[schema.TableName]Descendant{}
 	var name schema.TableName
 	var descendant Descendant
-	_, err := pgx.ForEachRow(rows, []any{&name.Namespace, &name.Name, &descendant.OID, &descendant.IsDirect}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&name.Namespace, &name.Name, &descendant.OID, &descendant.IsDirect, &descendant.IsPartition}, func() error {
 		descendants[name] = descendant
 		return nil
 	})

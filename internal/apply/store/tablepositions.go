@@ -15,10 +15,11 @@ import (
 
 const (
 	// retiredTablesSQL selects the table that the subscription $1 has retired last for each of the publisher's. A former
-	// root is not retired while tables of the slice are below it.
-	retiredTablesSQL = `SELECT DISTINCT ON (latest.publisher_oid) latest.publisher_oid, r.table_oid, latest.state <> 'retired' AS is_parent
+	// root is not retired while tables of the slice are below it. is_parent is false for an inheritance parent, which has rows of its own.
+	retiredTablesSQL = `SELECT DISTINCT ON (latest.publisher_oid) latest.publisher_oid, r.table_oid, latest.state <> 'retired' AND kind.is_partitioned AS is_parent
 		FROM pgfanout.replicated_tables r, pgfanout.get_ownership($1, r.table_oid) latest
-		WHERE r.subscription_id = $1 AND (latest.state = 'retired' OR (SELECT relkind = 'p' FROM pg_class WHERE oid = r.table_oid))
+			LEFT JOIN LATERAL (SELECT relkind = 'p' AS is_partitioned, relhassubclass FROM pg_class WHERE oid = r.table_oid OFFSET 0) kind ON true
+		WHERE r.subscription_id = $1 AND (latest.state = 'retired' OR kind.is_partitioned OR kind.relhassubclass)
 		ORDER BY latest.publisher_oid, latest.id DESC`
 
 	recordDepartureSQL = `INSERT INTO pgfanout.table_positions VALUES ($1::int8, $2::int8::oid, 0, $3::int8, $4::int8)
@@ -34,13 +35,14 @@ func (s *Store) ListTablePositions(ctx context.Context, minLSN pg.LSN) ([]protoc
 			(SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text, is_parent IS TRUE,
 			CASE WHEN is_parent THEN ARRAY(SELECT leaf.publisher_oid FROM pgfanout.list_descendants(table_oid), pgfanout.get_ownership($1, member) leaf
 				WHERE leaf.state = 'retired' AND leaf.publisher_oid IS NOT NULL) END,
-			CASE WHEN NOT is_parent THEN NOT EXISTS (SELECT FROM pgfanout.list_descendants(table_oid), pgfanout.get_ownership($1, member) leaf
-				WHERE leaf.state <> 'retired') ELSE false END
+			relname IS NOT NULL, CASE WHEN relkind = 'p' AND departure_lsn > $2 THEN ARRAY(SELECT latest.publisher_oid
+				FROM pgfanout.replicated_tables r, pgfanout.get_ownership($1, r.table_oid) latest
+				WHERE r.subscription_id = $1 AND r.table_oid <> retired.table_oid AND retired.table_oid IN (SELECT pg_partition_ancestors(r.table_oid)) AND latest.state <> 'retired') END
 		FROM positions LEFT JOIN retired USING (publisher_oid) LEFT JOIN pg_class ON oid = table_oid`, s.ID, int64(minLSN)) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (position protocol.TablePosition, err error) {
 		var copyLSN, storedLSN, departureLSN int64
 		err = row.Scan(&position.OID, &copyLSN, &storedLSN, &departureLSN, &position.RetiredName.Namespace, &position.RetiredName.Name,
-			&position.IsParent, &position.RetiredLeaves, &position.IsSeparate)
+			&position.IsParent, &position.RetiredLeaves, &position.HasLayout, &position.AttachedTables)
 		position.CopyLSN, position.StoredLSN, position.DepartureLSN = pg.LSN(copyLSN), pg.LSN(storedLSN), pg.LSN(departureLSN)
 		return position, err
 	})

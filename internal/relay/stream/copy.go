@@ -275,7 +275,7 @@ func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *select
 	isCopied := map[schema.TableID]bool{}
 	history := w.newDeliveryHistory(ctx, endLSN)
 	for oid, position := range history.positions {
-		position.IsSeparate = false // the copy can put a table below a retired one
+		position.HasLayout = false // the copy can put a table below a retired one
 		history.positions[oid] = position
 	}
 	for _, target := range selected.targets {

@@ -59,7 +59,7 @@ func (h *deliveryHistory) ReadDeparture(prepareLSN pg.LSN, target pg.OID) (publi
 	state, err := h.readState(position.DepartureLSN)
 	departure := publication.Departure{
 		State: state, LSN: position.DepartureLSN, Name: position.RetiredName.ToSchema(), StoredLSN: position.StoredLSN,
-		IsParent: position.IsParent, IsSeparate: position.IsSeparate, RetiredLeaves: position.RetiredLeaves,
+		IsParent: position.IsParent, RetiredLeaves: position.RetiredLeaves, HasLayout: position.HasLayout, AttachedTables: position.AttachedTables,
 	}
 	if err == nil && position.StoredLSN != 0 {
 		departure.StoredState, err = h.readRetainedState(position.StoredLSN)
