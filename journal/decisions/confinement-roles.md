@@ -95,4 +95,6 @@ If it needs its staging table, which the applier's role writes, a composite type
 These uses worked: a hypertable of an ordinary owner; freight of an ordinary owner with prepared transactions and applier kills, as a superuser and with the manual's roles; batches on a table without a key; a restore
 without the confinement role; `uninstall` after it; and the remedy for a conversion to another role's domain. `check` now warns about a function that a confinement role runs.
 
+With 0.4.0, the author's scenario for `ADD COLUMN` ran the function as `postgres`. Those for a table without an executor and for column privileges failed with it too, at a stop and at `check`.
+
 Not examined: the owner of a schema can drop and replace another role's objects in it. The guards consider only the owners of tables and types.
