@@ -39,4 +39,4 @@ The test emulates the server's updates with `UPDATE pg_attribute`, so it fails w
 ## Scenarios
 
 All scenarios ran on builds of both branches, except three that need PostGIS. Three others ran `ALTER SCHEMA ... RENAME` or `ADD ATTRIBUTE` beside a prepared transaction that uses
-the object, for which the new releases make the publisher wait. They now use a publisher of 17.10, and pass with a subscriber of 19. They need another form once only later releases are packaged.
+the object, for which the new releases make the publisher wait. They now make the same changes directly in the catalogs, which needs no lock, and pass on a packaged release and on 18.7.
