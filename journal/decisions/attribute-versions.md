@@ -40,3 +40,9 @@ The test emulates the server's updates with `UPDATE pg_attribute`, so it fails w
 
 All scenarios ran on builds of both branches, except three that need PostGIS. Three others ran `ALTER SCHEMA ... RENAME` or `ADD ATTRIBUTE` beside a prepared transaction that uses
 the object, for which the new releases make the publisher wait. They now make the same changes directly in the catalogs, which needs no lock, and pass on a packaged release and on 18.7.
+
+## Independent test (by a model)
+
+A conversion that 0.4.0 has decoded on 18.7 still moves subscriber-only values after the upgrade (`upgrade_backlog_moves_local_values.sh`, which needs such a server to fail).
+Its entry lists no converted column, and the change does not tell the applier which release decoded it. The rule "an old entry has no proof" needs that marker in the format,
+and would also stop harmless rewrites of a backlog. It was not built, so the bug has an upgrade step and is a known issue.
