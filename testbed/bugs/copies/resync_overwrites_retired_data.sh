@@ -24,7 +24,8 @@ query_publisher "$reuse_sql"
 if is_control; then wait_for_subscriber 30 || fail_setup "$reuse_sql"; stop_applier; fi
 "$PGFANOUT" resync s || fail_setup "resync"
 start_applier
-wait_for_subscriber 30 || print_status
+wait_for_subscriber 30 || record_fault "the resync has not finished: $(print_status)"
 "$PG_BIN/pg_dump" -t 'public.*' -t pgfanout.saved_rows "$(format_dsn "$SUBSCRIBER_PORT")" >result.sql || fail_setup "pg_dump"
 grep -q former_value result.sql || record_fault "the subscriber no longer has the retired value"
+expect_subscriber_rows "SELECT count(*) FROM ONLY t WHERE note = 'former_value'" 0
 exit_with_result

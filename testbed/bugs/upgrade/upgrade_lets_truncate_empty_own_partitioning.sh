@@ -3,7 +3,7 @@
 # Trigger: under release 0.3.0 a subscriber that partitions an ordinary table of the publisher adds a partition, and then loads it.
 #   After the upgrade the publisher truncates the table. CONTROL=1 uses the new release throughout.
 #   VARIANT=twice upgrades to 0.4.0 in between.
-# Expected: the subscription stops and the rows remain, or the rows move to pgfanout.saved_rows.
+# Expected: the rows move to pgfanout.saved_rows without a stop. Under CONTROL=1 the subscription stops and the rows remain.
 # Actual: the partition is emptied, and the state is streaming.
 # Cause: classify_unrecorded_partitions (store/functions/local_partitions.sql) accepts a leaf whose rows are newer than its attachment,
 #   and the publisher has no bounds that would exclude them.
@@ -19,6 +19,7 @@ if [ "${VARIANT:-}" = twice ] && ! is_control; then PGFANOUT=${PGFANOUT_0_4_0:?}
 start_replication
 set_up_publisher "TRUNCATE event"
 wait_for_outcome
+if is_control; then expect_subscriber_rows "SELECT count(*) FROM archive" 1; else expect_no_stop; fi
 expect_subscriber_rows "SELECT id FROM archive UNION ALL SELECT id FROM (SELECT saved.id FROM pgfanout.saved_rows,
   pgfanout.parse_saved_row(column_names, row_text, NULL::event) saved) saved WHERE id = 0" 0
 exit_with_result
