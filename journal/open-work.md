@@ -8,7 +8,7 @@
 |---|---|
 | Two columns exchange their names after a root leaves the slice and before its leaves enter; a view then reads the other column | Open script `exchange_without_comparable_order_misdirects_view`. The proof needs the ancestors' present attnums in the entry; see [the options](decisions/column-and-label-identities.md). |
 | A rewrite that converts or lacks the key does not save a local row if its own transaction inserts a row with equal unconverted values | No script; see [saved rows](decisions/saved-rows.md). |
-| The owner of a schema can replace another role's type or table in it, and the guards consider only the owners of tables and types | By reading; see [confinement roles](decisions/confinement-roles.md). |
+| The owner of a schema replaces a superuser's table in it, and the new table's function runs as the applier's role in a `COPY` or in the write of a partitioned table | Open script `schema_owner_replaces_table`; see [the options](decisions/confinement-roles.md#the-owner-of-a-schema). |
 | A TOAST value's OID is reused by a value of equal size, between two transactions that were open at the move | By reading; see [TOAST values](decisions/toast-values.md). |
 | A first or added-table copy is visible for 0.1 to 0.7 s without the GID of a transaction in doubt that updates copied rows or fires triggers | As in 0.3.0 and 0.4.0. No later commit is applied meanwhile, but the copy itself can contain later commits. `docs/guarantees.md` states it. |
 | `status` exits with 0 and shows `copying` during the automatic copy of a changed file | As for any copy; `wait` does not succeed. |
@@ -43,8 +43,6 @@
 
 ## Tests
 
-- Two changed expectations have had no second reader: `unchanged_key_blocks_rewrite_after_updates`, and the equal successor in `recreated_tables.txt` and `copyround.go`.
-  Nor have `resync_overwrites_retired_data` and `upgrade_lets_truncate_empty_own_partitioning`, which now accept saved rows.
 - The fixes that the independent tests produced have not been tested independently in turn.
 - The history checker has not been run independently against the promises since these changes.
 
