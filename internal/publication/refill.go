@@ -37,6 +37,7 @@ func describeRewrite(target *Table, change *schema.Change) (rewrite schema.Rewri
 		if target.members[refill.Table].Table != nil && !target.isOutsideSlice(refill.Table) {
 			rewrite.FileNode = max(rewrite.FileNode, refill.FileNode)
 			rewrite.WasUnlogged = rewrite.WasUnlogged || slices.Contains(change.Relogged, refill.Table)
+			rewrite.MayLackConversions = change.MayLackConversions
 		}
 	}
 	for _, conversion := range change.Conversions {

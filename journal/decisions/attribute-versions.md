@@ -43,6 +43,13 @@ the object, for which the new releases make the publisher wait. They now make th
 
 ## Independent test (by a model)
 
-A conversion that 0.4.0 has decoded on 18.7 still moves subscriber-only values after the upgrade (`upgrade_backlog_moves_local_values.sh`, which needs such a server to fail).
-Its entry lists no converted column, and the change does not tell the applier which release decoded it. The rule "an old entry has no proof" needs that marker in the format,
-and would also stop harmless rewrites of a backlog. It was not built, so the bug has an upgrade step and is a known issue.
+A conversion that 0.4.0 had decoded on 18.7 still moved subscriber-only values after the upgrade (`upgrade_backlog_moves_local_values.sh`, which needs such a server to fail).
+Its entry lists no converted column, and did not tell the applier which release had decoded it.
+
+A change with a rewrite now has a flag that no earlier release sets. A transaction that was open in an earlier checkpoint gets a marker row, and then no flag.
+Without the flag, the pairing of rows treats each column as converted, unless an index on it has kept its OID. The rule is limited to the pairing, which only a table with
+unpublished columns has, so other tables cannot stop. `TestRewriteOfEarlierReleaseCountsAsConversion` uses a statement that gives the same rows without a conversion of the second column, so it needs no new server.
+
+The cost is a stop at a harmless conversion of a key in the backlog, if the table has subscriber-only values. The publisher's minor release could prove an old entry complete,
+but the entry does not record it, and the present one says nothing about a server that was replaced since. A list of all columns in `ConvertedColumns` would need no field
+in the protocol, but would also change the comparisons for triggers and for saved rows. Neither was built.

@@ -127,7 +127,7 @@ func (t *Table) PlanPairing(change *schema.TableChange, rewrite store.SourceExpr
 		case slices.Contains(key, after):
 			pairing.keyNumbers = append(pairing.keyNumbers, after.Number)
 			pairing.keyValues = append(pairing.keyValues, value)
-		case isConverted(change, after):
+		case mayBeConverted(change, after):
 			pairing.convertedValues = append(pairing.convertedValues, value)
 		default:
 			pairing.unconvertedValues = append(pairing.unconvertedValues, value)
@@ -139,6 +139,20 @@ func (t *Table) PlanPairing(change *schema.TableChange, rewrite store.SourceExpr
 // isConverted reports whether a USING clause may have computed a column. A change log before version 3 shows only changed types.
 func isConverted(change *schema.TableChange, after schema.Column) bool {
 	return slices.Contains(change.Rewrite.ConvertedColumns, after.Number) || hasChangedType(change, after)
+}
+
+// mayBeConverted extends isConverted to each column that nothing proves unconverted, if ConvertedColumns may be incomplete.
+// The rows of a table that was unlogged need a confirmation in any case.
+func mayBeConverted(change *schema.TableChange, after schema.Column) bool {
+	return isConverted(change, after) || change.Rewrite.MayLackConversions && !change.Rewrite.WasUnlogged && !hasKeptIndex(change, after)
+}
+
+// hasKeptIndex reports whether an index on column has kept its OID. A conversion creates the indexes of its column again.
+func hasKeptIndex(change *schema.TableChange, column schema.Column) bool {
+	return slices.ContainsFunc(listIndexes(change.Before), func(before schema.Index) bool {
+		return before.OID != 0 && slices.Contains(before.Columns, column.Number) &&
+			slices.ContainsFunc(listIndexes(change.After), func(after schema.Index) bool { return after.OID == before.OID })
+	})
 }
 
 // formatComparedValue gives a number the same text in every scale.
@@ -202,22 +216,18 @@ func (p *Pairing) listConstantValues() []string {
 }
 
 func (t *Table) getKeyState(change *schema.TableChange, key []schema.Column) KeyState {
-	var unchangedNumbers, indexedNumbers []int16
+	var indexedNumbers []int16
 	for _, before := range listIndexes(change.Before) {
-		if before.OID == 0 {
-			continue
-		}
-		indexedNumbers = append(indexedNumbers, before.Columns...)
-		if slices.ContainsFunc(listIndexes(change.After), func(after schema.Index) bool { return after.OID == before.OID }) {
-			unchangedNumbers = append(unchangedNumbers, before.Columns...)
+		if before.OID != 0 {
+			indexedNumbers = append(indexedNumbers, before.Columns...)
 		}
 	}
-	unproven := slices.DeleteFunc(slices.Clone(key), func(column schema.Column) bool { return slices.Contains(unchangedNumbers, column.Number) })
+	unproven := slices.DeleteFunc(slices.Clone(key), func(column schema.Column) bool { return hasKeptIndex(change, column) })
 	switch {
 	case len(key) > 0 && len(unproven) == 0:
 		return KeyUnchanged
 	case slices.ContainsFunc(unproven, func(column schema.Column) bool {
-		return isConverted(change, column) || slices.Contains(indexedNumbers, column.Number)
+		return mayBeConverted(change, column) || slices.Contains(indexedNumbers, column.Number)
 	}):
 		return KeyRewritten
 	case change.Before != nil && change.Before.Definition != nil && !change.Before.Definition.IsVersion2 && t.isPrimaryKey(key):

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	checkpointVersion    = 5
-	firstCompleteVersion = 3 // it has all catalogs, under the present values of catalogID
-	firstPackedVersion   = 3
+	checkpointVersion          = 5
+	firstCompleteVersion       = 3 // it has all catalogs, under the present values of catalogID
+	firstPackedVersion         = 3
+	firstAllConversionsVersion = 5 // its decoder knows attribute versions
 )
 
 // AppendCheckpoint appends the mirror's whole state, including that of open and prepared
@@ -75,6 +76,9 @@ func ReadCheckpoint(src []byte) (*Mirror, error) {
 	for range reader.ReadCount() {
 		xid := codec.ReadInteger[pg.XID](reader)
 		open := newTransaction(m.committed.committed)
+		if version < firstAllConversionsVersion {
+			open.writeRow(xid, missedConversionsKey, marker) // first, because undoOperations stops at a write of the top-level transaction
+		}
 		for _, logged := range codec.ReadList(reader, func(*codec.Reader) operation { return readOperation(reader, version) }) {
 			open.writeRow(logged.xid, logged.key, logged.row)
 		}

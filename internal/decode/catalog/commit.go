@@ -197,6 +197,7 @@ func (m *Mirror) describeChange(ending *transaction, previous map[pg.OID]*Relati
 	}
 	if len(change.Rewritten) > 0 {
 		change.Conversions, change.Relogged = ending.listConversions(), ending.listMarkers(reloggedClasses)
+		change.MayLackConversions = ending.getRow(missedConversionsKey) != nil
 	}
 	return change
 }

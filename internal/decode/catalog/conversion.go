@@ -21,6 +21,9 @@ var (
 	versionPrefix     = []byte("pg_attver=")
 )
 
+// missedConversionsKey marks a transaction that was open in a checkpoint before firstAllConversionsVersion.
+var missedConversionsKey = makeKey(convertedColumns, 0, 0)
+
 // markConversion records a column that may have a USING clause. after has the fields of newTuple, which is nil if WAL omits
 // a part of it. The row of convertedColumns is the column's version, or marker.
 func (c heapChange) markConversion(oldTuple, newTuple []byte, after *fields) {

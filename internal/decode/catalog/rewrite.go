@@ -93,7 +93,7 @@ func (t *transaction) listRefills(id catalogID) (refills []schema.Refill) {
 // listConversions returns the rows of convertedColumns, sorted by table.
 func (t *transaction) listConversions() (conversions []schema.Conversion) {
 	for group, items := range t.overlay {
-		if group.catalog != convertedColumns {
+		if group.catalog != convertedColumns || group == missedConversionsKey.group {
 			continue
 		}
 		for _, marked := range items {

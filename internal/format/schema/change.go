@@ -58,9 +58,10 @@ type Removal struct {
 
 // Rewrite describes the refills of a table or of its partitions.
 type Rewrite struct {
-	FileNode         pg.OID  // one of the new files, which identifies the rewrite
-	ConvertedColumns []int16 // the numbers of the published columns that have a Conversion
-	WasUnlogged      bool    // so rows may have changed in any way
+	FileNode           pg.OID  // one of the new files, which identifies the rewrite
+	ConvertedColumns   []int16 // the numbers of the published columns that have a Conversion
+	WasUnlogged        bool    // so rows may have changed in any way
+	MayLackConversions bool    // as in Change, so ConvertedColumns may be incomplete
 }
 
 // AddedValue is the value that ADD COLUMN gave to the existing rows.
@@ -192,7 +193,8 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 		return codec.AppendBool(codec.AppendInteger(appendSliceTable(appendSliceTable(dst, member.Before), member.After), member.Rows), member.IsFullyPublished)
 	})
 	dst = codec.AppendList(codec.AppendInteger(dst, change.Rewrite.FileNode), change.Rewrite.ConvertedColumns, codec.AppendInteger)
-	dst = codec.AppendList(codec.AppendBool(dst, change.Rewrite.WasUnlogged), change.UpdatedColumns, codec.AppendInteger)
+	dst = codec.AppendBool(codec.AppendBool(dst, change.Rewrite.WasUnlogged), change.Rewrite.MayLackConversions)
+	dst = codec.AppendList(dst, change.UpdatedColumns, codec.AppendInteger)
 	dst = codec.AppendBool(dst, change.EndsRefill)
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
@@ -216,7 +218,10 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		Members: codec.ReadList(r, func(r *codec.Reader) TableChange {
 			return TableChange{Before: readSliceTable(r), After: readSliceTable(r), Rows: codec.ReadInteger[RowSource](r), IsFullyPublished: r.ReadBool()}
 		}),
-		Rewrite:        Rewrite{FileNode: codec.ReadInteger[pg.OID](r), ConvertedColumns: codec.ReadList(r, codec.ReadInteger[int16]), WasUnlogged: r.ReadBool()},
+		Rewrite: Rewrite{
+			FileNode: codec.ReadInteger[pg.OID](r), ConvertedColumns: codec.ReadList(r, codec.ReadInteger[int16]),
+			WasUnlogged: r.ReadBool(), MayLackConversions: r.ReadBool(),
+		},
 		UpdatedColumns: codec.ReadList(r, codec.ReadInteger[int16]), EndsRefill: r.ReadBool(),
 		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
 			return &AddedValue{Column: r.ReadString(), Value: bytes.Clone(r.ReadBytes())}

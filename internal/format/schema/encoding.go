@@ -110,11 +110,12 @@ func readPublication(r *codec.Reader) Publication {
 type changeFlags uint8
 
 const (
-	changeIsComplete changeFlags = 1 << iota
-	changeIsVersion2             // the fields of appendVersion2Fields follow those of version 1
-	changeIsVersion3             // Relogged and Conversions follow, and each Definition has its constraints and the OIDs of its indexes; see also enumLabels
-	changeHasOrigins             // version 4: Discarded follows
-	changeHasLinks               // version 5: the indexes of the Relations with IsDetachPending, and TransientLinks follow
+	changeIsComplete        changeFlags = 1 << iota
+	changeIsVersion2                    // the fields of appendVersion2Fields follow those of version 1
+	changeIsVersion3                    // Relogged and Conversions follow, and each Definition has its constraints and the OIDs of its indexes; see also enumLabels
+	changeHasOrigins                    // version 4: Discarded follows
+	changeHasLinks                      // version 5: the indexes of the Relations with IsDetachPending, and TransientLinks follow
+	changeHasAllConversions             // Rewritten is not empty, and MayLackConversions is false
 )
 
 // storageFlags is the last byte of an encoded Relation.
@@ -134,6 +135,9 @@ func AppendChange(dst []byte, change *Change) []byte {
 	}
 	if change.HasOrigins {
 		flags |= changeHasOrigins
+	}
+	if len(change.Rewritten) > 0 && !change.MayLackConversions {
+		flags |= changeHasAllConversions
 	}
 	var pendingIndexes []int
 	for index, relation := range change.Relations {
@@ -213,6 +217,7 @@ func ReadChange(r *codec.Reader) *Change {
 		Created:   codec.ReadList(r, codec.ReadInteger[pg.OID]),
 		Rewritten: codec.ReadList(r, codec.ReadInteger[pg.OID]),
 	}
+	change.MayLackConversions = len(change.Rewritten) > 0 && flags&changeHasAllConversions == 0
 	if flags&changeIsVersion2 != 0 {
 		readVersion2Fields(r, change, flags)
 	}

@@ -103,6 +103,9 @@ type Change struct {
 	// Conversions and Relogged tell why values of Rewritten may have changed. A change before version 3 lacks them.
 	Conversions []Conversion
 	Relogged    []pg.OID // by SET LOGGED, so WAL lacks their preceding row changes
+	// MayLackConversions reports that a release up to 0.4.0 has decoded a part of a transaction with Rewritten. Those
+	// releases miss the conversions of a publisher with attribute versions.
+	MayLackConversions bool
 	// HasOrigins reports that the descriptors of the transaction's rows have their Origin, and that Discarded is
 	// complete. Releases up to 0.3.0 did not set it.
 	HasOrigins bool

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Promise: docs/schema-changes.md, "Rewrites" (the subscription stops unless the other columns identify each row).
 # Trigger: the backlog at the upgrade from 0.4.0 has an ALTER COLUMN TYPE ... USING that exchanges the values of all published columns and keeps their types.
-#   Only a publisher of 15.20, 16.16, 17.12, 18.7 or later shows the bug. CONTROL=1 runs the present release from the start.
+#   Only a publisher of 15.20, 16.16, 17.12, 18.7 or later shows the bug; TestRewriteOfEarlierReleaseCountsAsConversion needs none.
+#   CONTROL=1 runs the present release from the start.
 # Expected: the subscription stops, or each row keeps its subscriber-only value.
 # Effect: the subscriber-only values belong to other rows, which `verify` cannot detect.
 # Cause: the decoder of 0.4.0 does not know pg_attver, so its entry lists no converted column, like that of a rewrite that converts none.
