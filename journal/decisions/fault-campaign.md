@@ -323,3 +323,15 @@ cancelled the wait, and the copy reported `blocked` for a second. Staging now re
 adds that table to that publication, yet the publisher's `pg_publication_tables` must have listed it. The last round had run `VACUUM FULL pg_publication_rel`
 during two failovers of PostgreSQL 15, and the view trusts an index of that catalog, so a damaged index on the publisher would explain it. That is a guess: the next campaign
 overwrote the servers' logs. The two later runs of that seed prove little, since a seed does not fix the schedule.
+
+## With the general mechanisms of 0.5.0
+
+Both runs used the product code of 38c60230 or a few commits later, on a machine with other work.
+
+| Arguments | Faults | Violations |
+|---|---|---|
+| `--standby --seed 501` | 103 | 0 |
+| `--upgrade-from` 0.4.0, `--seed 502` | 101 | 0 |
+
+A first attempt of the second run failed in round 0, before the upgrade. The workload had gained moves of TOAST values across a filter, at which 0.4.0 stops.
+Those moves are now the feature `toast-moves`, which starts after the upgrade like all others.

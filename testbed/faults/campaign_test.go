@@ -19,6 +19,7 @@ func TestCampaignFindsNoViolation(t *testing.T) {
 		// Migrations would prolong the initial copies. The tests of package history run them.
 		Features: []history.Feature{
 			FeatureOptions, FeatureSettings, FeatureWaits, history.FeaturePartitionKeys, history.FeatureParallelWorkers, history.FeatureUnsupportedTypes,
+			history.FeatureToastMoves,
 		},
 		OutputDirectory: topology.CreateOutputDirectory(t), Log: t.Output(),
 	})

@@ -28,12 +28,15 @@ const (
 	FeatureUnsupportedTypes Feature = "unsupported-types"
 	// FeatureOpenTransactions keeps transactions open that are large enough to be written ahead of their commit.
 	FeatureOpenTransactions Feature = "open-transactions"
+
+	// FeatureToastMoves moves rows with unchanged TOAST values across a row filter, which stops releases before 0.5.0.
+	FeatureToastMoves Feature = "toast-moves"
 )
 
 // Features lists all features.
 var Features = []Feature{
 	FeatureSchemaChanges, FeaturePartitionJobs, FeatureAttachedPartitions, FeaturePartitionKeys, FeatureParallelWorkers, FeatureUnsupportedTypes,
-	FeatureOpenTransactions,
+	FeatureOpenTransactions, FeatureToastMoves,
 }
 
 const (

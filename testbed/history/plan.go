@@ -105,7 +105,11 @@ func (r *Recorder) drawPlan(random *rand.Rand, isLarge bool) plan {
 		if hasSavepoint {
 			p.add("SAVEPOINT operation")
 		}
-		p.addOperation(random, operations[random.IntN(len(operations))])
+		operation := operations[random.IntN(len(operations))]
+		if operation == "move_document" && !r.hasFeature(FeatureToastMoves) {
+			operation = "touch_document"
+		}
+		p.addOperation(random, operation)
 		if hasSavepoint && random.IntN(2) == 0 {
 			p.add(insertReceiptSQL, r.run, -1, int16(BothRegions))
 			p.add("ROLLBACK TO operation")
