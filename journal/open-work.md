@@ -6,7 +6,7 @@
 
 | Case | State |
 |---|---|
-| Two columns exchange their names after a root leaves the slice and before its leaves enter; a view then reads the other column | Open script `exchange_without_comparable_order_misdirects_view`. The proof needs the ancestors' present attnums in the entry; see [the options](decisions/column-and-label-identities.md). |
+| Two columns exchange their names between the publication of a root and that of its leaves, and a `resync` skips the switch, `schema_changes` is `"none"`, or the departed table has left the tree | No script. The stream's case is fixed; see [the remaining cases](decisions/column-and-label-identities.md#exchange-between-a-root-and-its-leaves). |
 | A rewrite that converts or lacks the key does not save a local row if its own transaction inserts a row with equal unconverted values | No script; see [saved rows](decisions/saved-rows.md). |
 | The owner of a schema replaces a superuser's table in it, and the new table's function runs as the applier's role in a `COPY` or in the write of a partitioned table | Open script `schema_owner_replaces_table`; see [the options](decisions/confinement-roles.md#the-owner-of-a-schema). |
 | A TOAST value's OID is reused by a value of equal size, between two transactions that were open at the move | By reading; see [TOAST values](decisions/toast-values.md). |

@@ -66,6 +66,12 @@ func (e tableClaimer) checkReturningTables() (missedChanges []*missedChange, err
 		if err == nil && !isPublishedParent {
 			err = columnEditor(e).requireNoRenameInTree(change, table)
 		}
+		if err == nil {
+			var missed *missedChange
+			if missed, err = e.readRelativeChange(change, table); missed != nil {
+				missedChanges = append(missedChanges, missed)
+			}
+		}
 		if err == nil && !isPublishedParent && table.Follows(change.GetTableOID()) && table.IsPartition && table.Ownership.State == store.ObjectRetired {
 			err = columnEditor(e).relaxFormerRootColumns(change, table)
 		}

@@ -240,6 +240,7 @@ func (d *changeDescriber) describeTableChange(predecessor, target *Table, needsC
 			result.Members = append(result.Members, listAttachedMembers(previous, target, result.Partitions)...)
 		} else {
 			result.DescribeDroppedColumns(target.relation)
+			result.Relatives = listRelatives(d.state, target, result.Partitions)
 		}
 		if previous == nil && result.After.Definition != nil && d.state.Database.MajorVersion >= firstUnvalidatedNotNullVersion {
 			result.After.Definition.HideNotNullColumns()

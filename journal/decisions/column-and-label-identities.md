@@ -70,26 +70,29 @@ and a restored publisher with inheritance, partitions and column lists. With 10,
 | `returning_leaf_stops_after_rename_in_root` passes since ae98012c, which saves retired values in place of the stop (it fails at the parent commit). The rename was still not followed, and a view then read NULL. | `checkTreeColumns` stops if an object reads the column. |
 
 The order rule is still no proof. A restored publisher that has dropped a column, given its name to the last one and added that one's name again has the same dump as before.
-That follows from the code, and was not run. An exchange of names between the publication of a root and that of its leaves goes unnoticed (`exchange_without_comparable_order_misdirects_view`).
-The next section explains why.
+That follows from the code, and was not run.
 The rule stops needlessly at a restored child whose unpublished parent got a column after it.
 
 ## Exchange between a root and its leaves
 
-This bug is open. A root `(id, first, second)` leaves the slice, and its leaf later enters as `(id, second, first)`. Two histories lead there:
+`exchange_without_comparable_order_misdirects_view` showed this bug. A root `(id, first, second)` leaves the slice, and its leaf later enters as `(id, second, first)`. Two histories lead there:
 
 1. The leaf had the root's order, and the publisher exchanged the two names. The subscriber must exchange them too.
 2. The leaf was attached with an order of its own, and nothing was renamed. The subscriber must keep its names.
 
-The records and the departure have only the attnums of the root, and the entering change has only those of the leaf. An `UPDATE` in the gap can also make the rows equal.
-The applier therefore cannot distinguish the histories. The scenario "leaf with its own column order replaces its root after a gap without a stop" runs the second.
+The records and the departure have only the attnums of the root, and the entering change had only those of the leaf. An `UPDATE` in the gap can also make the rows equal.
+The applier therefore could not distinguish the histories. The scenario "leaf with its own column order replaces its root after a gap without a stop" runs the second.
 
-| Option (by reading; none was built) | Result |
+| Option (by reading; only the last was built) | Result |
 |---|---|
 | Follow the rename if the orders differ | The view reads the other column in the second history. |
 | Stop if the orders differ and an object reads a moved column | The second history stops, although it is ordinary use. An exchange that gives a leaf its root's former order still goes unnoticed. |
 | Compare with the order of the subscriber's leaf | That order is no evidence, because the subscriber can have created the leaf with any order. |
 | Send the present attnums of the ancestors' columns with an entering leaf, and those of the leaves with an entering root | This is a proof while the departed table is in the same tree: PostgreSQL renames a column in the whole tree, so the departed table's attnums yield the renames. |
 
-The last option is the fix to build. It changes the entry format and the relay, and must send only the names of published columns. The applier can then compare those attnums with the departure, as `followMissedColumns` does for a returning table.
-A departed table that has been dropped or detached leaves no proof. That case needs the attnums of the leaves at the root's departure.
+The last option is `TableChange.Relatives`. It has only OIDs and the attnums of published columns. It is encoded only in a change without `Before`, because subscribers store departures in the same encoding.
+`readRelativeChange` compares it with the records of a retired ancestor or partition, and passes the renames to `followMissedColumns` if a column has taken the name of another. `checkTreeColumns` still handles the other renames.
+The script failed before the change and passes with it. A scenario exchanges the names in both directions, with a leaf that has its own column order.
+
+These cases remain, by reading. A `resync` receives no relatives. The applier derives no missed DDL under `"none"`.
+A departed table that has been dropped or detached leaves no proof; that case needs the attnums of the leaves at the root's departure.

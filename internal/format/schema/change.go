@@ -105,6 +105,8 @@ type TableChange struct {
 	UpdatedColumns []int16
 	// EndsRefill is set in a change without another effect. The inserts that follow are not rows of the table's rewrite.
 	EndsRefill bool
+	// Relatives has the ancestors and Partitions of a table that enters the slice with RowsCopied.
+	Relatives []Relative
 }
 
 // IsRefillNotice reports whether the change only describes the rows of a rewrite that an earlier change has announced.
@@ -199,7 +201,11 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
 	})
-	return codec.AppendList(dst, change.DroppedColumns, codec.AppendInteger)
+	dst = codec.AppendList(dst, change.DroppedColumns, codec.AppendInteger)
+	if change.Before != nil { // subscribers store such changes, so their encoding must remain that of 0.4.0
+		return dst
+	}
+	return codec.AppendList(dst, change.Relatives, appendRelative)
 }
 
 // ReadTableChange reads a value written by AppendTableChange.
@@ -228,9 +234,14 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		}),
 		DroppedColumns: codec.ReadList(r, codec.ReadInteger[int16]),
 	}
+	if change.Before == nil {
+		change.Relatives = codec.ReadList(r, readRelative)
+	}
 	hasBothVersions := change.Before != nil && change.After != nil
 	switch {
 	case change.Before == nil && change.After == nil, len(change.Removals) > 0 && !hasBothVersions:
+		r.Fail()
+	case slices.ContainsFunc(change.Relatives, func(relative Relative) bool { return len(relative.Numbers) != len(change.After.Table.Columns) }):
 		r.Fail()
 	case (change.Parent != nil) != (change.Rows == RowsInPartitions):
 		r.Fail()
