@@ -90,7 +90,7 @@ The applier therefore could not distinguish the histories. The scenario "leaf wi
 | Compare with the order of the subscriber's leaf | That order is no evidence, because the subscriber can have created the leaf with any order. |
 | Send the present attnums of the ancestors' columns with an entering leaf, and those of the leaves with an entering root | This is a proof while the departed table is in the same tree: PostgreSQL renames a column in the whole tree, so the departed table's attnums yield the renames. |
 
-The last option is `TableChange.Relatives`. It has only OIDs and the attnums of published columns. It is encoded only in a change without `Before`, because subscribers store departures in the same encoding.
+The last option is `TableChange.Relatives`. It has only OIDs and the attnums of published columns. It is encoded only in a change with `After`, because subscribers store departures in the same encoding.
 `readRelativeChange` compares it with the records of a retired ancestor or partition, and passes the renames to `followMissedColumns` if a column has taken the name of another. `checkTreeColumns` still handles the other renames.
 The script failed before the change and passes with it. A scenario exchanges the names in both directions, with a leaf that has its own column order.
 

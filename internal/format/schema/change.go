@@ -195,17 +195,16 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 		return codec.AppendBool(codec.AppendInteger(appendSliceTable(appendSliceTable(dst, member.Before), member.After), member.Rows), member.IsFullyPublished)
 	})
 	dst = codec.AppendList(codec.AppendInteger(dst, change.Rewrite.FileNode), change.Rewrite.ConvertedColumns, codec.AppendInteger)
-	dst = codec.AppendBool(codec.AppendBool(dst, change.Rewrite.WasUnlogged), change.Rewrite.MayLackConversions)
-	dst = codec.AppendList(dst, change.UpdatedColumns, codec.AppendInteger)
+	dst = codec.AppendList(codec.AppendBool(dst, change.Rewrite.WasUnlogged), change.UpdatedColumns, codec.AppendInteger)
 	dst = codec.AppendBool(dst, change.EndsRefill)
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
 	})
 	dst = codec.AppendList(dst, change.DroppedColumns, codec.AppendInteger)
-	if change.Before != nil { // subscribers store such changes, so their encoding must remain that of 0.4.0
+	if change.After == nil { // subscribers store departures, so their encoding must remain that of 0.4.0
 		return dst
 	}
-	return codec.AppendList(dst, change.Relatives, appendRelative)
+	return codec.AppendList(codec.AppendBool(dst, change.Rewrite.MayLackConversions), change.Relatives, appendRelative)
 }
 
 // ReadTableChange reads a value written by AppendTableChange.
@@ -226,7 +225,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		}),
 		Rewrite: Rewrite{
 			FileNode: codec.ReadInteger[pg.OID](r), ConvertedColumns: codec.ReadList(r, codec.ReadInteger[int16]),
-			WasUnlogged: r.ReadBool(), MayLackConversions: r.ReadBool(),
+			WasUnlogged: r.ReadBool(),
 		},
 		UpdatedColumns: codec.ReadList(r, codec.ReadInteger[int16]), EndsRefill: r.ReadBool(),
 		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
@@ -234,7 +233,8 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		}),
 		DroppedColumns: codec.ReadList(r, codec.ReadInteger[int16]),
 	}
-	if change.Before == nil {
+	if change.After != nil {
+		change.Rewrite.MayLackConversions = r.ReadBool()
 		change.Relatives = codec.ReadList(r, readRelative)
 	}
 	hasBothVersions := change.Before != nil && change.After != nil
