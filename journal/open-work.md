@@ -36,6 +36,8 @@
 - A restored inheritance child whose unpublished parent has gained a column stops needlessly.
 - The size check of `name` can stop a value that fits: in containers under `EUC_TW` and `EUC_JIS_2004`, and, by reading, in a composite with a `timestamptz`.
 - A database-wide `VACUUM FULL` showed `blocked` for a moment in 1 of 101 runs, at the lock timeout of `estimate_saved_row_count`.
+- A subscriber's own empty root that enters the slice above retired leaves with rows stops as not empty. Its remedy is untested.
+- A prepared transaction that creates a hypertable's chunk makes the subscription `blocked` until its verdict; the manual calls that a delay.
 - A killed `promote` leaves a partial write fence. `check` reports it, and `status` does not.
 - `verify` finds a `pg_lsn` inside a composite different between PostgreSQL 18 and 19, and skips a table with a pending TOAST move while the subscriber is stopped.
 - TimescaleDB before 2.29 is handled by reading its source. The real `safeupdate` library was not run.
@@ -43,6 +45,10 @@
 
 ## Tests
 
+- `.ci/run` has not yet had five consecutive passes, nor a run with an empty Go cache and no installed packages.
+- Three scenarios of prepared DDL write the catalogs directly, because current minor releases block that DDL.
+- Not tested: a false `repeated_error` at slow entries; the `xmin` in `columnDefaultSQL` on 18.7; a rewrite that is prepared before the upgrade; the remedy of the stop at an earlier release's rewrite.
+- No mutation of the applier's time offsets made the case `check` of `TestTimeDefaultEqualsNowInTriggersAndChecks` fail.
 - The fixes that the independent tests produced have not been tested independently in turn.
 - The history checker has not been run independently against the promises since these changes.
 

@@ -24,6 +24,9 @@ All figures are from one run each, on a machine with a load of 30 to 100 on 32 c
 The total is 7.5 minutes of 32 cores, not the five that the samples suggested. A third of it is system time.
 With 22 cores for the Go tests and 16 jobs on 10 cores for the scripts, each group should need 8 to 9 minutes, after about 2 for the builds. That is a calculation; the last lines of each run have the actual durations.
 
+The first complete run, in a fresh clone of 38c60230 with the packages installed and a warm Go cache, passed in 694 s: 33 s for the builds and linters, then 625 s for the Go tests on 24 cores
+(11,421 s of CPU time) beside 659 s for the scripts on 8 (4,258 s).
+
 ## Changes
 
 | Change | Gain by itself |
