@@ -30,7 +30,6 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
-	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
@@ -62,8 +61,7 @@ type applier struct {
 	memory             order.Memory
 	lockTimeouts       lockTimeoutPolicy
 	lockOrder          lockOrder
-	sharedCreation     sharedCreation
-	separateLeaves     []entry.RemainingLeaf // see protocol.StreamRequest
+	editorAttempts     attemptState
 	catalogLocks       catalogLockState
 	subscriberTimeline subscriberTimeline
 	files              fileChecker

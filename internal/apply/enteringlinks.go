@@ -30,9 +30,9 @@ func (b *tableBinder) findEnteringTables() error {
 }
 
 // readEntryLinks returns the inheritance of the slice after the entry. The definitions of a copy are those of its earlier snapshot.
-func (w *entryWriter) readEntryLinks(ctx context.Context) ([]schema.TableChange, error) {
-	return readBaselinePages(ctx, w.relay.getClient(), protocol.TargetsRequest{
-		SlotRequest: protocol.SlotRequest{Subscription: w.subscriptionName}, LSN: w.header.EndLSN, SelectsLinks: true,
+func (e *entryEditor) readEntryLinks(ctx context.Context) ([]schema.TableChange, error) {
+	return readBaselinePages(ctx, e.relay.getClient(), protocol.TargetsRequest{
+		SlotRequest: protocol.SlotRequest{Subscription: e.tx.GetConnection().subscriptionName}, LSN: e.header.EndLSN, SelectsLinks: true,
 	})
 }
 

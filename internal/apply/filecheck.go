@@ -217,7 +217,7 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 		findings.addCause(c.failedCopy.cause)
 	}
 	c.copiedNames = findings.copiedNames
-	c.progress.setFileFindings(findings)
+	c.progress.setFileFindings(len(findings.copiedNames) > 0 || findings.isCopyDelayed, findings.cause)
 	if len(findings.copiedNames) == 0 {
 		c.nextCheckTime = time.Now().Add(min(fileCheckPauseFactor*time.Since(startTime), maxFileCheckPause))
 	}
@@ -288,13 +288,13 @@ func (e *ddlRunner) recordFileChanges(table pg.OID, run func() error) error {
 	return e.store.RecordFileChanges(e.sessionContext, table, run)
 }
 
-// setFileFindings records the result of a fileChecker.
-func (p *statusTracker) setFileFindings(findings fileFindings) {
+// setFileFindings records the result of a check of the tables' files. cause may be nil.
+func (p *statusTracker) setFileFindings(hasUnprovenTable bool, cause *failure.Error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.hasUnprovenTable = len(findings.copiedNames) > 0 || findings.isCopyDelayed
+	p.hasUnprovenTable = hasUnprovenTable
 	p.missingRows = nil
-	if findings.cause != nil {
-		p.missingRows = newProblem(findings.cause, p.subscription, "")
+	if cause != nil {
+		p.missingRows = newProblem(cause, p.subscription, "")
 	}
 }

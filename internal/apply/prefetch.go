@@ -15,7 +15,7 @@ import (
 const maxPrefetchCount = 500
 
 // activateRecordedTable activates a descriptor while batches run, which spares a session one wait for all
-// batches for each of its tables. It returns nil if the descriptor needs entryWriter.getTable.
+// batches for each of its tables. It returns nil if the descriptor needs entryWriter.GetTable.
 func (t *tableCache) activateRecordedTable(id schema.TableID, unread []byte) (*target.Table, error) {
 	descriptor := t.descriptors[id]
 	if descriptor.needsPrefetch() {

@@ -26,7 +26,7 @@ func TestRestartNeedsNoTransactionOrRoundTripForEachTable(t *testing.T) {
 	countText := enableStatementLog(t, subscriber)
 	commitBacklog(t, top, fmt.Sprintf(forEachTable, "INSERT INTO item_%s VALUES (1)", "COMMIT;"))
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
-	// This query runs once for each use of prefetchSources or entryWriter.getTable.
+	// This query runs once for each use of prefetchSources or entryWriter.GetTable.
 	if actual := countText("FROM pgfanout.replicated_columns"); actual == 0 || actual > 50 {
 		t.Errorf("reads of the records of 200 tables: expected 1 to 50, actual %d", actual)
 	}

@@ -188,7 +188,7 @@ func (w *previewWriter) writeRow(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	table, err := w.getTable(row.Table)
+	table, err := w.GetTable(row.Table)
 	if err != nil {
 		return err
 	}
@@ -207,7 +207,7 @@ func (w *previewWriter) writeRow(message entry.Message) error {
 	return w.parts.countChange(message)
 }
 
-func (w *previewWriter) getTable(id schema.TableID) (*target.Table, error) {
+func (w *previewWriter) GetTable(id schema.TableID) (*target.Table, error) {
 	if table := w.tables[id]; table != nil {
 		return table, nil
 	}
