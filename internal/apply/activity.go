@@ -4,6 +4,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/apply/target"
 )
 
@@ -38,4 +42,17 @@ func listPIDs(set *sync.Map) (pids []int64) {
 		pids = append(pids, int64(pid.(uint32)))
 	}
 	return pids
+}
+
+// maxXminAge is the age of the subscriber's oldest snapshot, in transactions, above which pruning
+// counts as blocked. A row can have that many versions.
+const maxXminAge = 2000
+
+// checkXminAge covers long queries and, through its own snapshot, prepared transactions.
+func (a *activity) checkXminAge(ctx context.Context, conn *pgx.Conn) error {
+	var age int32
+	err := conn.QueryRow(ctx, `SELECT max(pg_catalog.age(backend_xmin)) FROM pg_catalog.pg_stat_activity
+		WHERE datname = pg_catalog.current_database()`).Scan(&age)
+	a.isPruningBlocked.Store(age > maxXminAge)
+	return err
 }

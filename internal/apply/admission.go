@@ -6,6 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"fmt"
+
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/protocol"
@@ -54,4 +56,12 @@ func (s *session) admitNewSubscriber(ctx context.Context, conn *pgx.Conn) error 
 	}
 	stream.Close()
 	return nil
+}
+
+// awaitAdmission opens a stream of the current relay, as a step of the startupWatcher.
+func (a *applier) awaitAdmission(ctx context.Context, request protocol.StreamRequest) (*protocol.Stream, error) {
+	client := a.relay.getClient()
+	a.progress.startup.enterStep(a.logger, fmt.Sprintf("relay %s to admit its request; check the log and the disk of that relay", client.GetRelayName()))
+	defer a.progress.startup.enterStep(a.logger, stepRecovery)
+	return client.OpenStream(ctx, request)
 }

@@ -35,8 +35,6 @@ import (
 )
 
 const (
-	// DefaultMaxConnections is the default of max_connections.
-	DefaultMaxConnections = 32
 	// ExtraConnectionCount is the number of connections that an applier opens besides its writers:
 	// those of the session, monitor, follower, indexBuilder and stagingLoader, and of the lock, stall and promotion watchers.
 	ExtraConnectionCount = 8

@@ -63,9 +63,3 @@ func (w *lockWatcher) prepareCatalogLockCheck() error {
 	}
 	return w.terminateBackends(ctx, nil)
 }
-
-func (p *statusTracker) hasPrepared() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.applied.Prepared) > 0
-}

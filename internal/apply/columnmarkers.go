@@ -5,33 +5,10 @@ import (
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
-	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
-
-// verifyEarlierRecords compares the records of an earlier release with the baseline, once in each process.
-func (s *session) verifyEarlierRecords(state *order.State) error {
-	if s.hasVerifiedRecords {
-		return nil
-	}
-	ctx := s.group.ctx
-	if exists, err := s.control.store.HasUnverifiedTable(ctx); !exists {
-		return err
-	}
-	changes, err := readBaseline(ctx, s.relay.getClient(), s.subscription.Name, state, true)
-	if err != nil {
-		return err
-	}
-	sources := make([]*schema.Table, len(changes))
-	for index, change := range changes {
-		sources[index] = change.After.Table
-	}
-	err = s.control.store.VerifyColumnRecords(ctx, sources)
-	s.hasVerifiedRecords = err == nil
-	return err
-}
 
 // requireNoShiftedColumn refuses to use the unverified records of table, which may be nil, if they contradict the names of version.
 func requireNoShiftedColumn(table *ddl.Table, version *schema.Table) error {

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 
 	"pgfanout/internal/apply/copier"
-	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -14,8 +13,8 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// entryTransaction is the subscriber's transaction in which an entry is applied.
-type entryTransaction interface {
+// Transaction is the subscriber's transaction in which an entry is applied.
+type Transaction interface {
 	// RunQueries calls run after all earlier changes of the entry. Meanwhile GetConnection returns the connection of the transaction.
 	RunQueries(run func() error) error
 	// GetConnection returns the session's control connection, except within RunQueries. An entryEditor must therefore never store the result.
@@ -66,12 +65,12 @@ type copyInput struct {
 // entryEditor follows the schema changes of one entry.
 type entryEditor struct {
 	editorOptions
-	tx     entryTransaction
+	tx     Transaction
 	schema schemaState
 }
 
 // newEntryEditor returns an entryEditor that runs its statements in tx.
-func newEntryEditor(tx entryTransaction, options editorOptions) *entryEditor {
+func newEntryEditor(tx Transaction, options editorOptions) *entryEditor {
 	return &entryEditor{editorOptions: options, tx: tx, schema: schemaState{
 		subscription: options.subscription, sharedCreation: &options.attempts.sharedCreation, separateLeaves: &options.attempts.separateLeaves,
 	}}
@@ -115,22 +114,4 @@ func (e *entryEditor) isInChangedTree(source *schema.Table) bool {
 // mayHaveChangedRecords reports whether only the entry's transaction may see the store's current records of a descriptor's table.
 func (e *entryEditor) mayHaveChangedRecords(id schema.TableID) bool {
 	return e.findChangedTable(id) != nil || e.schema.hasRetiredTable
-}
-
-// recordBaseline commits the types and inheritance links that the stream of an earlier release has omitted. It needs no transaction.
-func (e *entryEditor) recordBaseline(changes []schema.TableChange, state *order.State) error {
-	for _, change := range changes {
-		// A table that awaits a copy may have missed changes of its types.
-		if !isAwaitingCopy(state, change.After.Table.Name) {
-			if err := newDDLRunner(e, &change).runRequired(func(g *ddl.Generator) { g.RecordBaselineTypes(&change) }); err != nil {
-				return err
-			}
-		}
-	}
-	for index := range changes {
-		if err := (partitionEditor{newDDLRunner(e)}).addBaselineLinks(&changes[index]); err != nil {
-			return err
-		}
-	}
-	return nil
 }

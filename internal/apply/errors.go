@@ -8,11 +8,13 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
@@ -150,4 +152,30 @@ func newStopError(header *entry.Header, subject string, cause error) *stopError 
 		state: classifyError(cause), lsn: header.LSN, entryTime: header.Time, isPrepare: header.Kind == entry.Prepare, isAtEntry: true,
 		cause: cause, text: text + ": " + subject + describeCause(cause),
 	}
+}
+
+// toUTF8 converts text for display. Text that cannot be converted is quoted instead.
+func toUTF8(encoding, text string) string {
+	if encoding == "" {
+		return text
+	}
+	converted, err := datum.ToUTF8(encoding, []byte(text))
+	if err != nil {
+		return fmt.Sprintf("%+q", text)
+	}
+	return converted
+}
+
+var newSequenceError = order.NewSequenceError
+
+var errStreamHeld = order.NewRestart("an entry requires a copy")
+
+// precedingEntryError ends a session at an entry that would hold the stream while a fileChecker's copy is pending. That copy can be
+// the only reason, as for the publisher's counterpart of a local ALTER TABLE, so the entry is first applied without it.
+type precedingEntryError struct{ lsn pg.LSN }
+
+func (e *precedingEntryError) Error() string { return e.Unwrap().Error() }
+
+func (e *precedingEntryError) Unwrap() error {
+	return order.NewRestart("the automatic copies are delayed until after the entry at LSN %s", e.lsn)
 }

@@ -251,25 +251,3 @@ func (t *subscriberTimeline) watchPromotions(ctx context.Context, progress *stat
 	}
 	return nil
 }
-
-// startHostCheck precedes a comparison of the subscriber's hosts.
-func (p *statusTracker) startHostCheck() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.checkTimes.hostCheckStartedAfter = p.checkTimes.lastReceipt
-}
-
-// setHasSeveralHosts decides whether a report depends on the comparison of the subscriber's hosts.
-func (p *statusTracker) setHasSeveralHosts(hasSeveralHosts bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.hasSeveralHosts = hasSeveralHosts
-}
-
-// finishHostCheck records that the comparison after startHostCheck has found no later primary than the one whose
-// positions the tracker has. In a new session it must follow startSession, since those may be of a former primary.
-func (p *statusTracker) finishHostCheck() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.checkTimes.hostsCheckedAfter = p.checkTimes.hostCheckStartedAfter
-}

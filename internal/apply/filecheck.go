@@ -61,16 +61,6 @@ type failedCopy struct {
 	retryTime  time.Time
 }
 
-// precedingEntryError ends a session at an entry that would hold the stream while a fileChecker's copy is pending. That copy can be
-// the only reason, as for the publisher's counterpart of a local ALTER TABLE, so the entry is first applied without it.
-type precedingEntryError struct{ lsn pg.LSN }
-
-func (e *precedingEntryError) Error() string { return e.Unwrap().Error() }
-
-func (e *precedingEntryError) Unwrap() error {
-	return order.NewRestart("the automatic copies are delayed until after the entry at LSN %s", e.lsn)
-}
-
 // fileFindings has the tables of the slice that a check has not found complete.
 type fileFindings struct {
 	cause       *failure.Error     // of the first table that awaits an operator
@@ -265,36 +255,3 @@ func (c *fileChecker) classifyTables(ctx context.Context, conn *pgx.Conn, id sto
 }
 
 func (f *fileFindings) addCause(cause *failure.Error) { f.cause = cmp.Or(f.cause, cause) }
-
-// acceptReleasedNames keeps the fileChecker from reporting the tables that the publisher has dropped or renamed.
-func (e tableNamer) acceptReleasedNames() error {
-	err := e.readCatalog()
-	for _, change := range e.changes {
-		if err != nil || change.Before == nil || change.After != nil && change.After.Table.Name == change.Before.Table.Name {
-			continue
-		}
-		if table := e.catalog.Tables[change.Before.Table.Name]; table != nil {
-			err = e.store.RecordRelease(e.sessionContext, table.OID)
-		}
-	}
-	return err
-}
-
-// recordFileChanges is store.Store.RecordFileChanges. table is 0 if run changes no file.
-func (e *ddlRunner) recordFileChanges(table pg.OID, run func() error) error {
-	if table == 0 {
-		return run()
-	}
-	return e.store.RecordFileChanges(e.sessionContext, table, run)
-}
-
-// setFileFindings records the result of a check of the tables' files. cause may be nil.
-func (p *statusTracker) setFileFindings(hasUnprovenTable bool, cause *failure.Error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.hasUnprovenTable = hasUnprovenTable
-	p.missingRows = nil
-	if cause != nil {
-		p.missingRows = newProblem(cause, p.subscription, "")
-	}
-}

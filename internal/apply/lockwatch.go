@@ -2,15 +2,12 @@ package apply
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 )
@@ -21,8 +18,7 @@ const (
 	minLockCheckInterval = 20 * time.Millisecond
 	maxLockCheckInterval = 250 * time.Millisecond
 	// finalLockTimeout is the least duration of a lock wait whose cancellation stops the subscription.
-	finalLockTimeout  = time.Second
-	codeQueryCanceled = "57014"
+	finalLockTimeout = time.Second
 )
 
 // waitEventsSQL tells whether one of the backends $1 runs, waits for an advisory lock, or waits for another lock.
@@ -128,46 +124,4 @@ func (w *lockWatcher) terminateWriters(cause error) error {
 
 func (w *lockWatcher) terminateBackends(ctx context.Context, pids []int64) error {
 	return sqlconn.QueryAsLogin(ctx, w.conn, "SELECT count(pg_catalog.pg_terminate_backend(pid)) FROM pg_catalog.unnest($1::int4[]) pid", pids, nil)
-}
-
-// lockCancellation distinguishes the lockWatcher's cancellations from an administrator's.
-type lockCancellation struct {
-	mutex        sync.Mutex
-	hasCanceled  bool
-	blockingLSNs []pg.LSN // of the subscription's prepared transactions that caused the last cancellation
-}
-
-func (c *lockCancellation) cancelWaits(ctx context.Context, conn *pgx.Conn, waits []*store.LockWait, blockingLSNs []pg.LSN) error {
-	c.mutex.Lock()
-	c.hasCanceled = true
-	c.blockingLSNs = blockingLSNs
-	c.mutex.Unlock()
-	pids := make([]int64, len(waits))
-	for index, wait := range waits {
-		pids[index] = wait.PID
-	}
-	return sqlconn.QueryAsLogin(ctx, conn, "SELECT count(pg_catalog.pg_cancel_backend(pid)) FROM pg_catalog.unnest($1::int4[]) pid WHERE pg_catalog.pg_blocking_pids(pid) <> '{}'", pids, nil)
-}
-
-// listBlockers returns the subscription's prepared transactions that have caused err.
-func (c *lockCancellation) listBlockers(err error) []pg.LSN {
-	if !sqlconn.HasErrorCode(err, codeQueryCanceled, sqlconn.CodeLockNotAvailable) {
-		return nil
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.blockingLSNs
-}
-
-// translateError turns the error of a canceled lock wait into that of a lock timeout.
-func (c *lockCancellation) translateError(serverError *pgconn.PgError) {
-	if serverError.Code != codeQueryCanceled {
-		return
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.hasCanceled {
-		serverError.Code = sqlconn.CodeLockNotAvailable
-		serverError.Message = "the statement waits for a lock of a prepared or later transaction"
-	}
 }

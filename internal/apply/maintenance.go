@@ -174,3 +174,16 @@ func (m *Maintenance) RequireExactPosition(ctx context.Context) error {
 	}
 	return nil
 }
+
+// RecordColumns is recordBaselineColumns for an adoption, which a resync can follow without any session.
+func (m *Maintenance) RecordColumns(ctx context.Context, client *protocol.Client, subscriptionName string) error {
+	// Without the marker of that call, the first session would take the records for those of an earlier release.
+	if err := m.Store.RebindRestoredColumns(ctx); err != nil {
+		return err
+	}
+	tables, err := m.Store.ListUnrecordedTables(ctx)
+	if err == nil {
+		_, err = recordColumns(ctx, m.Store, client, subscriptionName, m.State, tables, store.MarkerAdopted)
+	}
+	return err
+}

@@ -14,14 +14,10 @@ import (
 )
 
 const (
-	confirmInterval             = 200 * time.Millisecond
 	tableCheckInterval          = time.Second
 	maxCheckpointRecordInterval = 5 * time.Second
 	// partitionTimeout is how long the subscriber's machine may be unreachable before the session ends.
 	partitionTimeout = 4 * time.Second
-	// maxXminAge is the age of the subscriber's oldest snapshot, in transactions, above which pruning
-	// counts as blocked. A row can have that many versions.
-	maxXminAge = 2000
 )
 
 // runChecks does the session's periodic work on a connection of its own.
@@ -184,14 +180,5 @@ func (m *monitor) confirmProgress(ctx context.Context) (err error) {
 	if err == nil {
 		m.progress.finishCheck(mark)
 	}
-	return err
-}
-
-// checkXminAge covers long queries and, through its own snapshot, prepared transactions.
-func (a *activity) checkXminAge(ctx context.Context, conn *pgx.Conn) error {
-	var age int32
-	err := conn.QueryRow(ctx, `SELECT max(pg_catalog.age(backend_xmin)) FROM pg_catalog.pg_stat_activity
-		WHERE datname = pg_catalog.current_database()`).Scan(&age)
-	a.isPruningBlocked.Store(age > maxXminAge)
 	return err
 }

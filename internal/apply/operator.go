@@ -15,7 +15,6 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
-	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -76,18 +75,6 @@ func RequestCopy(ctx context.Context, subscription *config.Subscription, names [
 			return nil
 		})
 	})
-}
-
-// encodeTableName converts a name from UTF-8.
-func encodeTableName(encoding string, name schema.TableName) (schema.TableName, error) {
-	for _, part := range []*string{&name.Namespace, &name.Name} {
-		converted, err := datum.FromUTF8(encoding, *part)
-		if err != nil {
-			return name, err
-		}
-		*part = string(converted)
-	}
-	return name, nil
 }
 
 // Progress is a subscription's state as its subscriber stores it.

@@ -394,3 +394,6 @@ func (s *schemaState) isHiddenPartition(name schema.TableName) bool {
 	}
 	return false
 }
+
+// outdatedBoundRemedy follows the name of such a partition in an error message.
+const outdatedBoundRemedy = "whose bound is not replicated while it is unpublished; the repair SQL detaches it, so attach it with the publisher's bound afterwards"

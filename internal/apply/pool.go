@@ -88,3 +88,6 @@ func convertPoolError(err error) error {
 	}
 	return err
 }
+
+// DefaultMaxConnections is the default of max_connections.
+const DefaultMaxConnections = 32

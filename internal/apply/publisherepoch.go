@@ -6,18 +6,6 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-func (p *statusTracker) setFollowedEpoch(followed protocol.FollowedEpoch) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.followedEpoch = followed
-}
-
-func (p *statusTracker) getFollowedEpoch() protocol.FollowedEpoch {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.followedEpoch
-}
-
 // requestStream opens a stream of the current relay, and stores its epoch. The control connection must be idle.
 func (s *session) requestStream(request protocol.StreamRequest) (*protocol.Stream, error) {
 	request.FollowedEpoch = s.progress.getFollowedEpoch()

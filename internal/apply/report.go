@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"time"
 
+	"fmt"
+	"slices"
+
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
@@ -116,3 +119,35 @@ func listPrepared(state *order.State, maxCount int) []protocol.PreparedTransacti
 	}
 	return list
 }
+
+// failedSession is the outcome of a session that ended with an error.
+type failedSession struct {
+	state       protocol.State
+	text        string
+	startTime   time.Time
+	endTime     time.Time
+	hadStream   bool
+	hasAdvanced bool
+	// isSourceUnavailable marks a copy whose relay cannot reach the publisher, although it opens a stream.
+	isSourceUnavailable bool
+}
+
+// getCopyLSN returns the LSN that a failed copy reports: that of the first entry which awaits it.
+func getCopyLSN(state *order.State) pg.LSN {
+	for _, pending := range state.CopyTables {
+		if pending.LSN != 0 {
+			return pending.LSN
+		}
+	}
+	return state.Position.LSN
+}
+
+func hasSamePendingCopies(left, right *order.Settings) bool {
+	return left.Generation == right.Generation && slices.Equal(left.CopyTables, right.CopyTables)
+}
+
+// silenceReportDelay is how long a subscriber may accept queries without answering one before that is reported.
+// It lets a stallWatcher find a more specific cause first.
+const silenceReportDelay = 7 * time.Second
+
+var errSubscriberSilent = fmt.Errorf("the subscriber has answered no query for more than %s", silenceReportDelay)

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// A restarted relay or subscriber receives changes again within a second.
-	minReconnectDelay = 100 * time.Millisecond
-	maxReconnectDelay = 400 * time.Millisecond
 	// An operator's repair takes effect within seconds.
 	minStopRetryDelay = time.Second
 	maxStopRetryDelay = 8 * time.Second
@@ -22,18 +19,6 @@ const (
 	loopLength      = 3
 	minLoopDuration = 5 * time.Second
 )
-
-// failedSession is the outcome of a session that ended with an error.
-type failedSession struct {
-	state       protocol.State
-	text        string
-	startTime   time.Time
-	endTime     time.Time
-	hadStream   bool
-	hasAdvanced bool
-	// isSourceUnavailable marks a copy whose relay cannot reach the publisher, although it opens a stream.
-	isSourceUnavailable bool
-}
 
 // retryPolicy tracks the consecutive sessions that failed without progress.
 type retryPolicy struct {

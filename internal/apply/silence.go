@@ -2,18 +2,12 @@ package apply
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	"pgfanout/internal/base/sqlconn"
 )
 
-const (
-	// stallTimeout is how long the subscriber may give no answer while none of the applier's backends works.
-	stallTimeout            = 10 * time.Second
-	maxSilenceDoublingCount = 6
-)
+const ()
 
 // workingPIDsSQL selects those of the writers $1 that work. A backend that awaits another writer's advisory lock does not,
 // but one whose trigger awaits another process's does. One that sleeps runs a trigger, unless it polls for another writer.
@@ -22,33 +16,6 @@ const workingPIDsSQL = `SELECT ARRAY(SELECT pid FROM pg_catalog.pg_stat_activity
 	AND wait_event_type IS DISTINCT FROM 'Client' AND query NOT LIKE '%pgfanout.await\_%' AND CASE WHEN wait_event = 'advisory'
 	THEN NOT pg_catalog.pg_blocking_pids(pid)::int8[] <@ ($1 || 0::int8) ELSE true END),
 	(SELECT pg_catalog.json_object_agg(pid, bytes_processed) FROM pg_catalog.pg_stat_progress_copy WHERE pid = ANY ($1) AND bytes_processed > 0)`
-
-// silenceCounter counts the successive checks at which some writers have awaited backends that neither answer nor work.
-type silenceCounter struct {
-	lastResponseCount int64
-	idleCheckCount    int
-}
-
-// observeCounts reports whether the writers wait, and have had no response since the previous call.
-func (c *silenceCounter) observeCounts(responseCount, awaitCount int64) bool {
-	if responseCount != c.lastResponseCount || awaitCount == 0 {
-		*c = silenceCounter{lastResponseCount: responseCount}
-		return false
-	}
-	return true
-}
-
-// recordCheck fails at the timeout. Buffers hide the progress of a slow link, so each further attempt has four times as long.
-func (c *silenceCounter) recordCheck(isWorking bool, restartCount *int) error {
-	if c.idleCheckCount++; isWorking {
-		c.idleCheckCount = 0
-	}
-	if timeout := stallTimeout << min(*restartCount*2, maxSilenceDoublingCount); c.idleCheckCount > int(timeout/confirmInterval) {
-		*restartCount++
-		return fmt.Errorf("a connection to the subscriber has been silent for %s", timeout)
-	}
-	return nil
-}
 
 // checkStall detects a connection that has gone silent, while allowing a statement any duration.
 func (m *monitor) checkStall(ctx context.Context) error {

@@ -12,7 +12,6 @@ import (
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
@@ -41,20 +40,6 @@ func isMalformedValue(err error) bool {
 
 // stagingSettings leaves the flush of the staging tables to a later commit. copier.Result.CheckStaging detects their loss.
 const stagingSettings = "SET synchronous_commit = off; SET session_replication_role = replica; SET lock_timeout = '5s'"
-
-func hasSamePendingCopies(left, right *order.Settings) bool {
-	return left.Generation == right.Generation && slices.Equal(left.CopyTables, right.CopyTables)
-}
-
-// getCopyLSN returns the LSN that a failed copy reports: that of the first entry which awaits it.
-func getCopyLSN(state *order.State) pg.LSN {
-	for _, pending := range state.CopyTables {
-		if pending.LSN != 0 {
-			return pending.LSN
-		}
-	}
-	return state.Position.LSN
-}
 
 // stagingLoader does a session's work on staging tables. It implements copier.Subscriber.
 type stagingLoader struct {

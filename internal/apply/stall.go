@@ -3,7 +3,6 @@ package apply
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -23,12 +22,7 @@ const (
 	stallCheckInterval = 500 * time.Millisecond
 	// minStallWaitDuration is the duration from which a wait counts as the cause.
 	minStallWaitDuration = 3 * time.Second
-	// silenceReportDelay is how long a subscriber may accept queries without answering one before that is reported.
-	// It lets a stallWatcher find a more specific cause first.
-	silenceReportDelay = 7 * time.Second
 )
-
-var errSubscriberSilent = fmt.Errorf("the subscriber has answered no query for more than %s", silenceReportDelay)
 
 // standbyWaitSQL returns the transactions of the backends $1 that wait for a synchronous standby.
 const standbyWaitSQL = `SELECT pg_catalog.current_setting('synchronous_standby_names'), ARRAY(
@@ -136,20 +130,4 @@ func (w *stallWatcher) closeConnection() {
 		sqlconn.Close(w.conn)
 		w.conn = nil
 	}
-}
-
-// describeLockHolders lists other transactions that hold locks on the replicated tables.
-func (t *tableCache) describeLockHolders() string {
-	var holders string
-	err := t.runWithTimeout(func(ctx context.Context) error {
-		return t.store.Conn.QueryRow(ctx, `SELECT string_agg(holder, ', ') FROM (
-			SELECT DISTINCT coalesce('process ' || pid, 'a prepared transaction') AS holder FROM pg_catalog.pg_locks
-			WHERE relation = ANY ($1::oid[]) AND (pid <> ALL ($2::int8[])) IS NOT FALSE
-			AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()) LIMIT 10) holders`,
-			slices.Collect(maps.Keys(t.tables)), t.activity.listWriterPIDs()).Scan(&holders)
-	})
-	if err != nil {
-		return ""
-	}
-	return fmt.Sprintf("; locks on the replicated tables are held or awaited by %s (see pg_locks and pg_prepared_xacts on the subscriber)", holders)
 }

@@ -1,13 +1,10 @@
 package apply
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"sync"
 	"time"
-
-	"pgfanout/internal/protocol"
 )
 
 const (
@@ -63,12 +60,4 @@ func (w *startupWatcher) getProblem(subscriptionName string) *problem {
 		return nil
 	}
 	return newProblem(fmt.Errorf("the applier has had no stream for more than %s, and waits for %s", silenceReportDelay, w.step), subscriptionName, "")
-}
-
-// awaitAdmission opens a stream of the current relay, as a step of the startupWatcher.
-func (a *applier) awaitAdmission(ctx context.Context, request protocol.StreamRequest) (*protocol.Stream, error) {
-	client := a.relay.getClient()
-	a.progress.startup.enterStep(a.logger, fmt.Sprintf("relay %s to admit its request; check the log and the disk of that relay", client.GetRelayName()))
-	defer a.progress.startup.enterStep(a.logger, stepRecovery)
-	return client.OpenStream(ctx, request)
 }

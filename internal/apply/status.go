@@ -329,3 +329,20 @@ func (p *statusTracker) removeAdopted(prepareLSN pg.LSN) {
 	defer p.mutex.Unlock()
 	delete(p.adopted, prepareLSN)
 }
+
+func (p *statusTracker) hasPrepared() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.applied.Prepared) > 0
+}
+
+// setFileFindings records the result of a check of the tables' files. cause may be nil.
+func (p *statusTracker) setFileFindings(hasUnprovenTable bool, cause *failure.Error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.hasUnprovenTable = hasUnprovenTable
+	p.missingRows = nil
+	if cause != nil {
+		p.missingRows = newProblem(cause, p.subscription, "")
+	}
+}

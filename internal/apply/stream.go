@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"pgfanout/internal/apply/order"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 )
@@ -170,5 +169,3 @@ func (r *streamReader) waitForBuffer() error {
 	}
 	return nil
 }
-
-var newSequenceError = order.NewSequenceError

@@ -37,12 +37,6 @@ func watchEpochs(ctx context.Context, cfg *config.Config, subscriptionName strin
 	return nil
 }
 
-func (p *statusTracker) setEpoch(epoch store.Epoch) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.epoch = epoch
-}
-
 // refuseForeignApplier keeps the applier from fencing a running one whose position is not of this publisher's slot.
 func (a *applier) refuseForeignApplier(ctx context.Context, subscriberStore *store.Store) error {
 	if isRunning, err := subscriberStore.HasRunningApplier(ctx); !isRunning {

@@ -45,9 +45,6 @@ func (s *schemaState) isUnlistedPartition(parent, child *ddl.Table) bool {
 	return parentOID != 0 && parent.Follows(parentOID)
 }
 
-// outdatedBoundRemedy follows the name of such a partition in an error message.
-const outdatedBoundRemedy = "whose bound is not replicated while it is unpublished; the repair SQL detaches it, so attach it with the publisher's bound afterwards"
-
 // isAboveUnpublishedParent reports whether the publisher's table oid is outside the slice, but has tables of the slice below its partitions.
 func (s *schemaState) isAboveUnpublishedParent(oid pg.OID) bool {
 	for _, parent := range s.parents {

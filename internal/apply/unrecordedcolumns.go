@@ -16,35 +16,6 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// recordBaselineColumns precedes the session's first entry. It gives the tables of an adopted or restored subscriber the records
-// that their first row change would, so that a replaced table or column is noticed.
-func (s *session) recordBaselineColumns(state *order.State) error {
-	if err := s.verifyEarlierRecords(state); err != nil {
-		return err
-	}
-	tables, err := s.control.store.ListUnrecordedTables(s.group.ctx)
-	if !slices.ContainsFunc(tables, func(table store.UnrecordedTable) bool {
-		return !s.isUnrecordable[table.OID] && !isAwaitingCopy(state, table.TableName)
-	}) {
-		return err
-	}
-	s.isUnrecordable, err = recordColumns(s.group.ctx, s.control.store, s.relay.getClient(), s.subscription.Name, state, tables)
-	return err
-}
-
-// RecordColumns is recordBaselineColumns for an adoption, which a resync can follow without any session.
-func (m *Maintenance) RecordColumns(ctx context.Context, client *protocol.Client, subscriptionName string) error {
-	// Without the marker of that call, the first session would take the records for those of an earlier release.
-	if err := m.Store.RebindRestoredColumns(ctx); err != nil {
-		return err
-	}
-	tables, err := m.Store.ListUnrecordedTables(ctx)
-	if err == nil {
-		_, err = recordColumns(ctx, m.Store, client, subscriptionName, m.State, tables, store.MarkerAdopted)
-	}
-	return err
-}
-
 func recordColumns(ctx context.Context, subscriberStore *store.Store, client *protocol.Client, subscriptionName string, state *order.State,
 	tables []store.UnrecordedTable, markers ...store.ColumnMarker,
 ) (isOmitted map[pg.OID]bool, _ error) {

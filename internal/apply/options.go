@@ -1,0 +1,52 @@
+package apply
+
+import (
+	"log/slog"
+
+	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+// entryOptions has the parts of a session that every entry uses.
+type entryOptions struct {
+	control      *controlConnection
+	tables       *tableCache
+	sequencer    *order.Sequencer
+	logger       *slog.Logger
+	relay        *relayClient
+	info         *protocol.StreamInfo
+	subscription *config.Subscription
+	attempt      *copyAttempt
+	// editorAttempts and lockOrder outlast the session.
+	editorAttempts *attemptState
+	lockOrder      *lockOrder
+}
+
+// newEntryWriter returns the writer of one entry. Only a Copy entry calls openWriter.
+func (o entryOptions) newEntryWriter(current order.Entry, openWriter func() (*target.Writer, error)) *entryWriter {
+	parts := newPartWriter(current.Header, o.control.activity)
+	parts.isRowByRow = current.IsRowByRow || current.Header.Kind == entry.Copy && o.attempt.hasEntryFailed
+	w := &entryWriter{
+		controlConnection: o.control, partWriter: parts, tables: o.tables, sequencer: o.sequencer, logger: o.logger, relay: o.relay, info: o.info,
+		locked: map[schema.TableName]*target.Table{}, lockOrder: o.lockOrder,
+	}
+	w.editor = newEntryEditor(w, editorOptions{
+		header: current.Header, tables: o.tables, sequencer: o.sequencer, logger: o.logger, relay: o.relay, info: o.info, subscription: o.subscription, attempts: o.editorAttempts,
+		copy: copyInput{settings: o.attempt.settings, staged: o.attempt.staged, hasEntryFailed: o.attempt.hasEntryFailed, mayLackPartition: o.attempt.mayLackPartition},
+	})
+	w.copy = &copyWriter{
+		editor: w.editor, controlConnection: o.control, partWriter: parts, copyAttempt: *o.attempt, entry: w, tables: o.tables, sequencer: o.sequencer, logger: o.logger,
+		info: o.info, openWriter: openWriter,
+	}
+	return w
+}
+
+// recordBaseline calls entryEditor.recordBaseline at the position of state, outside any entry.
+func (o entryOptions) recordBaseline(changes []schema.TableChange, state *order.State) error {
+	header := &entry.Header{Kind: entry.Commit, LSN: state.Position.LSN, EndLSN: state.Position.LSN}
+	return o.newEntryWriter(order.Entry{Header: header}, nil).editor.recordBaseline(changes, state)
+}
