@@ -25,6 +25,7 @@ import (
 
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -107,8 +108,8 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 	defer cancel(nil)
 	go a.relay.sendReports(ctx)
 	go func() { cancel(watchEpochs(ctx, cfg, name, a.claimedEpochs)) }()
-	if err = a.runSessions(ctx); errors.Is(context.Cause(ctx), ErrSuperseded) {
-		return ErrSuperseded
+	if err = a.runSessions(ctx); errors.Is(context.Cause(ctx), sessionerror.ErrSuperseded) {
+		return sessionerror.ErrSuperseded
 	}
 	return err
 }
@@ -126,11 +127,11 @@ func (a *applier) runSessions(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if errors.Is(err, ErrSuperseded) {
+		if errors.Is(err, sessionerror.ErrSuperseded) {
 			return err
 		}
-		if replay, needsReplay := errors.AsType[*replayError](err); needsReplay {
-			a.logger.Info("a batch failed; replaying its transactions one by one", "end_lsn", replay.endLSN, "cause", describeCause(replay.cause))
+		if replay, needsReplay := errors.AsType[*sessionerror.Replay](err); needsReplay {
+			a.logger.Info("a batch failed; replaying its transactions one by one", "end_lsn", replay.EndLSN, "cause", sessionerror.DescribeCause(replay.Cause))
 			a.progress.replayCount.Add(1)
 			a.replays.recordFailure(replay, time.Now())
 			continue
@@ -154,17 +155,17 @@ func (a *applier) runSessions(ctx context.Context) error {
 		switch {
 		case !a.needsNextRelay:
 			untriedRelayCount = 0
-		case classifyError(err) != protocol.StateDisconnected:
+		case sessionerror.Classify(err) != protocol.StateDisconnected:
 			untriedRelayCount = len(a.config.Relays) - 1
 		case untriedRelayCount > 0 && !a.progress.getSessionOutcome().hadStream:
 			untriedRelayCount--
 			continue
 		}
 		current := a.recordFailure(explainLoss(ctx, a.subscription, err), start, &retries)
-		if current.state != protocol.StateLost {
+		if current.State != protocol.StateLost {
 			loss = lossTimer{}
 		} else if loss.recordLoss(a.progress.getReport().Generation, time.Now()) > lostTimeout {
-			return fmt.Errorf("%w: %s", ErrLost, current.text)
+			return fmt.Errorf("%w: %s", sessionerror.ErrLost, current.Text)
 		}
 		if task.Sleep(ctx, retries.getDelay()) != nil {
 			return nil
@@ -187,24 +188,24 @@ func (l *lossTimer) recordLoss(generation protocol.Generation, now time.Time) ti
 }
 
 // recordFailure reports and logs the error of the session that began at startTime.
-func (a *applier) recordFailure(err error, startTime time.Time, retries *retryPolicy) *problem {
+func (a *applier) recordFailure(err error, startTime time.Time, retries *retryPolicy) *sessionerror.Reported {
 	outcome := a.progress.getSessionOutcome()
-	outcome.state = classifyError(err)
-	outcome.text = getRootCause(err).Error()
+	outcome.state = sessionerror.Classify(err)
+	outcome.text = sessionerror.GetRootCause(err).Error()
 	outcome.isSourceUnavailable = a.progress.isCopying() && protocol.HasCode(err, protocol.CodeUnavailable)
 	outcome.startTime = startTime
 	outcome.endTime = time.Now()
 	retries.recordFailure(outcome)
 	if retries.isLooping() {
-		err = failure.New(failure.CodeRepeatedError, "every attempt fails with the same error: %v", getRootCause(err))
+		err = failure.New(failure.CodeRepeatedError, "every attempt fails with the same error: %v", sessionerror.GetRootCause(err))
 	}
 	current, isNew := a.progress.setError(err, retries.getRecurrenceDeadline())
 	if isNew {
 		level := slog.LevelError
-		if current.state == protocol.StateDisconnected {
+		if current.State == protocol.StateDisconnected {
 			level = slog.LevelWarn
 		}
-		a.logger.Log(context.Background(), level, "the subscription is not streaming", "state", current.state, "error", current.text)
+		a.logger.Log(context.Background(), level, "the subscription is not streaming", "state", current.State, "error", current.Text)
 	}
 	return current
 }

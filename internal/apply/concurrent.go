@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -62,18 +63,18 @@ func (b *indexBuilder) runStatement(ctx context.Context, conn *pgx.Conn, pending
 	if err == nil {
 		_, err = conn.Exec(ctx, pending.SQL)
 	}
-	if err != nil && !isRejection(err) || store.IsInterruption(err) {
+	if err != nil && !sessionerror.IsRejection(err) || store.IsInterruption(err) {
 		return err
 	}
 	// A rollback for a conflict, a lack of resources and an I/O error can pass.
 	if state := sqlconn.GetErrorCode(err); state != "" && slices.Contains([]string{"40", "53", "58"}, state[:2]) {
-		b.logger.Warn("a schema change failed and will be repeated", "statement", toUTF8(b.connector.encoding, pending.SQL), "cause", toUTF8(b.connector.encoding, describeCause(err)))
+		b.logger.Warn("a schema change failed and will be repeated", "statement", sessionerror.ToUTF8(b.connector.encoding, pending.SQL), "cause", sessionerror.ToUTF8(b.connector.encoding, sessionerror.DescribeCause(err)))
 		b.retryDelay = min(max(2*b.retryDelay, pendingStatementInterval), maxStatementRetryDelay)
 		return nil
 	}
 	b.retryDelay = 0
 	if err != nil {
-		b.logger.Warn("omitted a schema change", "statement", toUTF8(b.connector.encoding, pending.SQL), "cause", toUTF8(b.connector.encoding, describeCause(err)))
+		b.logger.Warn("omitted a schema change", "statement", sessionerror.ToUTF8(b.connector.encoding, pending.SQL), "cause", sessionerror.ToUTF8(b.connector.encoding, sessionerror.DescribeCause(err)))
 	}
 	_, err = store.DeletePendingStatement(ctx, conn, pending)
 	return err

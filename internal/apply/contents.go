@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/failure"
@@ -15,8 +16,8 @@ func (c *controlConnection) hasRows(table *target.Table) (bool, error) {
 	c.activity.awaitCount.Add(1)
 	defer c.activity.awaitCount.Add(-1)
 	hasRows, err := table.HasRows(c.sessionContext, c.store.Conn)
-	if err != nil && isRejection(err) {
-		return false, failure.New(failure.CodeUnclassified, "read it on the subscriber: %s", describeCause(err)).WithTable(table.Source.Name)
+	if err != nil && sessionerror.IsRejection(err) {
+		return false, failure.New(failure.CodeUnclassified, "read it on the subscriber: %s", sessionerror.DescribeCause(err)).WithTable(table.Source.Name)
 	}
 	return hasRows, err
 }

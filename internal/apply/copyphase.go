@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -80,14 +81,14 @@ type copyFallbacks struct {
 // finishSession takes the error of a session in copySwitching, and returns the error to report. A failure
 // is reported only after the fallbacks, which need no new snapshot, and one copyReloading.
 func (a *copyAttempt) finishSession(err error, hasReachedCopyEntry bool) error {
-	stop, isStop := errors.AsType[*stopError](err)
+	stop, isStop := errors.AsType[*sessionerror.Stop](err)
 	_, isLockTimeout := errors.AsType[*lockTimeoutError](err)
-	_, needsReplay := errors.AsType[*replayError](err)
+	_, needsReplay := errors.AsType[*sessionerror.Replay](err)
 	if protocol.HasCode(err, protocol.CodeBlocked) {
 		a.wasSwitchRefused = true
 	}
 	switch {
-	case !hasReachedCopyEntry && (isLockTimeout || needsReplay || order.IsRestart(err) && !errors.Is(err, errStreamHeld)):
+	case !hasReachedCopyEntry && (isLockTimeout || needsReplay || order.IsRestart(err) && !errors.Is(err, sessionerror.ErrStreamHeld)):
 		// A new snapshot would move the Copy entry to the end of the backlog, which can have further restarts.
 	case isLockTimeout && a.settings.IsHeld(): // no other table could stream before the next attempt
 	case errors.Is(err, copier.ErrStagingLost):
@@ -100,13 +101,13 @@ func (a *copyAttempt) finishSession(err error, hasReachedCopyEntry bool) error {
 		a.phase = copyRefreshing
 		a.swapTimeoutCount++
 		return order.NewBoundedRestart("%v", err)
-	case isStop && stop.isCopy && a.addFallbacks(err):
+	case isStop && stop.IsCopy && a.addFallbacks(err):
 		return order.NewBoundedRestart("%v", err)
-	case isStop && stop.isCopy && !a.wasReloaded:
+	case isStop && stop.IsCopy && !a.wasReloaded:
 		a.phase = copyReloading
 		a.wasReloaded = true
 		return order.NewBoundedRestart("%v", err)
-	case isRejection(err) || errors.Is(err, errStreamHeld):
+	case sessionerror.IsRejection(err) || errors.Is(err, sessionerror.ErrStreamHeld):
 		a.phase = copyReloading
 	default:
 		a.phase = copyRefreshing

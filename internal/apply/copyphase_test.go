@@ -6,6 +6,7 @@ import (
 
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/protocol"
 )
 
@@ -16,12 +17,12 @@ func TestRestartBeforeTheCopyEntryKeepsTheSnapshot(t *testing.T) {
 		expected            copyPhase
 	}{
 		"restart":                        {order.NewRestart("test"), false, copySwitching},
-		"failed batch":                   {&replayError{cause: io.EOF}, false, copySwitching},
+		"failed batch":                   {&sessionerror.Replay{Cause: io.EOF}, false, copySwitching},
 		"lock timeout":                   {&lockTimeoutError{}, false, copySwitching},
 		"restart at the Copy entry":      {order.NewRestart("test"), true, copyRefreshing},
 		"lock timeout of the Copy entry": {&lockTimeoutError{}, true, copyRefreshing},
 		"failed connection":              {io.EOF, false, copyRefreshing},
-		"held stream":                    {errStreamHeld, false, copyReloading},
+		"held stream":                    {sessionerror.ErrStreamHeld, false, copyReloading},
 		"outdated table":                 {protocol.NewError(protocol.CodeCopyOutdated, "DDL"), false, copyRepairing},
 		"lost rows":                      {copier.ErrStagingLost, true, copyRepairing},
 	} {

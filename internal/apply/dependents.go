@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -40,7 +41,7 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 		return readErr
 	}
 	if len(dependents) == 0 { // an operator's attempt would fail in the same way
-		return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; the statement was: %s", describeCause(err), refused.SQL)
+		return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; the statement was: %s", sessionerror.DescribeCause(err), refused.SQL)
 	}
 	cause := store.DropCause{Subscription: e.store.ID, Table: cmp.Or(refused.Subject.IndexedTable, refused.Subject.Relation)}
 	if e.header.Kind != entry.Copy {
@@ -56,7 +57,7 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 	for index, dependent := range dependents {
 		descriptions[index] = dependent.Description
 	}
-	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; drop and create again: %s", describeCause(err), strings.Join(descriptions, ", ")).
+	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; drop and create again: %s", sessionerror.DescribeCause(err), strings.Join(descriptions, ", ")).
 		WithRepairSQL(ddl.FormatRebuildScript(cause, dependents, statements))
 }
 
@@ -78,7 +79,7 @@ func (e *ddlRunner) explainDropRefusal(refusal error, refused ddl.Statement) err
 	}
 	if hasDependentData {
 		return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; CASCADE would erase data, "+
-			"so give those columns another type, or run NO INHERIT for those tables", describeCause(refusal))
+			"so give those columns another type, or run NO INHERIT for those tables", sessionerror.DescribeCause(refusal))
 	}
 	return describeRefusal(refusal, []ddl.Statement{{SQL: refused.SQL + " CASCADE"}})
 }
@@ -150,7 +151,7 @@ func (e dependentEditor) explainLostDependent(dependent ddl.ReplacedDependent, r
 		dependent.Dependent = committed[index]
 	}
 	return failure.New(failure.CodeSubscriberSchema, "%s does not fit the new type of a column or the new rows (%s), although the publisher still has one of that name; "+
-		"drop it, and create it for the new type after the change", dependent.Description, describeCause(refusal)).WithRepairSQL(dependent.DropSQL)
+		"drop it, and create it for the new type after the change", dependent.Description, sessionerror.DescribeCause(refusal)).WithRepairSQL(dependent.DropSQL)
 }
 
 // dependentEditor creates the indexes, constraints and saved objects that depend on a table.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
@@ -28,6 +29,6 @@ func addDomainRemedy(table *target.Table, err error) error {
 	if raised.ConstraintName != "" {
 		constraint = "CONSTRAINT " + pg.QuoteIdentifier(raised.ConstraintName)
 	}
-	return failure.New(failure.CodeConflict, "%s; drop that constraint if the publisher has dropped it while no published column used the domain", describeCause(err)).
+	return failure.New(failure.CodeConflict, "%s; drop that constraint if the publisher has dropped it while no published column used the domain", sessionerror.DescribeCause(err)).
 		WithTable(table.Source.Name).WithRepairSQL("ALTER DOMAIN " + pg.QuoteIdentifier(raised.SchemaName, raised.DataTypeName) + " DROP " + constraint)
 }

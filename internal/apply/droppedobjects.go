@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
@@ -27,7 +28,7 @@ func restoreDroppedObjects(ctx context.Context, records *store.Store, objects []
 		}
 		refusal, err := tryStatement(ctx, records.Conn, sql)
 		if refusal != nil {
-			refused, causes = append(refused, object), append(causes, object.Description+" ("+describeCause(refusal)+")")
+			refused, causes = append(refused, object), append(causes, object.Description+" ("+sessionerror.DescribeCause(refusal)+")")
 		} else if err == nil {
 			err = records.DeleteDroppedObject(ctx, object.ID)
 		}

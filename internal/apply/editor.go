@@ -23,7 +23,7 @@ type Transaction interface {
 	GetWriter() *target.Writer
 	// GetTable returns the subscriber's table for a descriptor.
 	GetTable(schema.TableID) (*target.Table, error)
-	// RequireCopy records that the entry requires a copy. It returns errStreamHeld if the stream must pause before the entry.
+	// RequireCopy records that the entry requires a copy. It returns sessionerror.ErrStreamHeld if the stream must pause before the entry.
 	RequireCopy(entry.CopyRequired) error
 	// FinishSourceTransaction ends one of the publisher's transactions, of which a Copy entry has several.
 	FinishSourceTransaction()

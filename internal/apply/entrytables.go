@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -15,7 +16,7 @@ func (w *entryWriter) GetTable(id schema.TableID) (*target.Table, error) {
 	}
 	descriptor := w.tables.descriptors[w.copy.redirectTable(id)]
 	if descriptor == nil {
-		return nil, newSequenceError("a change of table %x without its descriptor", id)
+		return nil, sessionerror.NewUnexpectedMessage("a change of table %x without its descriptor", id)
 	}
 	if descriptor.isActive {
 		return descriptor.model, nil

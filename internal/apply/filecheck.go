@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -45,7 +46,7 @@ type fileChecker struct {
 	// stopLSN is the entry of the last stop, or 0. No copy starts before the subscriber has passed it, because that entry can
 	// explain a rewrite which the operator has run for it, or would have to become part of the copy.
 	stopLSN pg.LSN
-	// precedingLSN is that of the last precedingEntryError, or 0. It delays the copies like stopLSN, and also cancels the pending ones.
+	// precedingLSN is that of the last sessionerror.PrecedingEntry, or 0. It delays the copies like stopLSN, and also cancels the pending ones.
 	precedingLSN pg.LSN
 	copiedNames  []schema.TableName // of the last check
 	failedCopy   failedCopy
@@ -71,13 +72,13 @@ type fileFindings struct {
 
 // handleSessionError returns a restart in place of the failure of a copy that only the checker has required.
 func (c *fileChecker) handleSessionError(err error) error {
-	if preceding, isPreceding := errors.AsType[*precedingEntryError](err); isPreceding {
-		c.precedingLSN, c.nextCheckTime = preceding.lsn, time.Time{}
+	if preceding, isPreceding := errors.AsType[*sessionerror.PrecedingEntry](err); isPreceding {
+		c.precedingLSN, c.nextCheckTime = preceding.Lsn, time.Time{}
 		return err
 	}
 	settings := c.progress.getSettings()
-	stop, isStop := errors.AsType[*stopError](err)
-	isCopyFailure := isStop && stop.isCopy || protocol.HasCode(err, protocol.CodeBlocked)
+	stop, isStop := errors.AsType[*sessionerror.Stop](err)
+	isCopyFailure := isStop && stop.IsCopy || protocol.HasCode(err, protocol.CodeBlocked)
 	if !isCopyFailure || len(c.copiedNames) == 0 || len(settings.CopyTables) == 0 ||
 		slices.ContainsFunc(settings.CopyTables, func(pending entry.PendingCopy) bool { return !pending.IsCancelable }) {
 		return err
@@ -88,7 +89,7 @@ func (c *fileChecker) handleSessionError(err error) error {
 	failed := &c.failedCopy
 	failed.retryDelay = min(max(2*failed.retryDelay, minCopyRetryDelay), maxCopyRetryDelay)
 	failed.retryTime = time.Now().Add(failed.retryDelay)
-	described := newProblem(err, c.progress.subscription, settings.Encoding).cause
+	described := sessionerror.NewReported(err, c.progress.subscription, settings.Encoding).Cause
 	name := failed.names[0]
 	if slices.Contains(failed.names, described.Table) {
 		name = described.Table
@@ -137,7 +138,7 @@ func (c *fileChecker) checkAtRecovery(ctx context.Context, subscriberStore *stor
 		delete(required, pending.Table)
 	}
 	for name := range required {
-		c.logger.Info("a table must be copied", "table", toUTF8(settings.Encoding, name.String()), "reason", "its files have changed on the subscriber, and nothing proves that it has all rows")
+		c.logger.Info("a table must be copied", "table", sessionerror.ToUTF8(settings.Encoding, name.String()), "reason", "its files have changed on the subscriber, and nothing proves that it has all rows")
 		settings.CopyTables = append(settings.CopyTables, entry.PendingCopy{Table: name, Mode: entry.CopyModeWiden, IsCancelable: true})
 	}
 	if slices.Equal(settings.CopyTables, previous) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
@@ -41,7 +42,7 @@ func (e *ddlRunner) requireWholeHierarchy(rootSQL, retiredColumn string) error {
 	}
 	slice, err := e.listSliceTables()
 	for _, name := range unchanged {
-		if containsTable(slice, toUTF8(e.info.Encoding, name.Quote())) {
+		if containsTable(slice, sessionerror.ToUTF8(e.info.Encoding, name.Quote())) {
 			return failure.New(failure.CodeSubscriberSchema, "its columns changed, but the subscriber shares them through %s with %s, whose columns did not; "+
 				"run DETACH PARTITION or NO INHERIT as on the publisher", rootSQL, name)
 		}

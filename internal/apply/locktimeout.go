@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
@@ -28,8 +29,8 @@ type lockTimeoutError struct {
 func (e *lockTimeoutError) Error() string { return e.cause.Error() }
 
 // toStop returns the error to report until the position advances.
-func (e *lockTimeoutError) toStop() *stopError {
-	return &stopError{state: protocol.StateBlocked, lsn: e.lsn, isAtEntry: true, text: e.Error(), cause: e.cause}
+func (e *lockTimeoutError) toStop() *sessionerror.Stop {
+	return &sessionerror.Stop{State: protocol.StateBlocked, Lsn: e.lsn, IsAtEntry: true, Text: e.Error(), Cause: e.cause}
 }
 
 // lockTimeoutPolicy limits the time for which queries queue behind DDL or TRUNCATE that waits for another

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -104,7 +105,7 @@ func (m *Maintenance) ListPending(ctx context.Context) ([]PendingTransaction, er
 	tracked := includeAdopted(m.State, adopted)
 	var pending []PendingTransaction
 	for lsn, gid := range gids {
-		transaction := protocol.PreparedTransaction{LSN: lsn, GID: toUTF8(m.State.Encoding, gid), Verdict: protocol.VerdictUnknown}
+		transaction := protocol.PreparedTransaction{LSN: lsn, GID: sessionerror.ToUTF8(m.State.Encoding, gid), Verdict: protocol.VerdictUnknown}
 		if prepared, isTracked := tracked.Prepared[lsn]; isTracked {
 			transaction.PreparedAt = prepared.Time.ToTime()
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/protocol/credential"
@@ -61,7 +62,7 @@ func (s *session) continueStream(cause error) (*protocol.Stream, error) {
 	state := s.sequencer.GetState()
 	prepares, isPossible := s.sequencer.GetContinuationRequest()
 	// Failures without progress are left to retryPolicy.
-	if !isPossible || state.Position.LSN == s.streamStartLSN || s.attempt.phase == copySwitching || classifyError(cause) != protocol.StateDisconnected {
+	if !isPossible || state.Position.LSN == s.streamStartLSN || s.attempt.phase == copySwitching || sessionerror.Classify(cause) != protocol.StateDisconnected {
 		return nil, cause
 	}
 	s.progress.renewSessionID()

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -114,11 +115,11 @@ func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Prog
 
 // explainLoss replaces the error of a promoted subscriber's applier, whose usual remedy would erase the new writes.
 func explainLoss(ctx context.Context, subscription *config.Subscription, cause error) error {
-	if classifyError(cause) != protocol.StateLost {
+	if sessionerror.Classify(cause) != protocol.StateLost {
 		return cause
 	}
 	if _, err := ReadProgress(ctx, subscription); failure.HasCode(err, failure.CodePromoted) {
-		return &stopError{state: protocol.StateLost, text: err.Error(), cause: err}
+		return &sessionerror.Stop{State: protocol.StateLost, Text: err.Error(), Cause: err}
 	}
 	return cause
 }

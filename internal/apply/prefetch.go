@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -68,7 +69,7 @@ func (t *tableCache) prefetchTables(ids []schema.TableID) error {
 	}
 	for chunk := range slices.Chunk(sources, maxPrefetchCount) {
 		err := t.runWithTimeout(func(ctx context.Context) error { return t.prefetchSources(ctx, chunk) })
-		if err != nil && !isRejection(err) {
+		if err != nil && !sessionerror.IsRejection(err) {
 			return err
 		}
 	}

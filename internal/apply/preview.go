@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -212,7 +213,7 @@ func (w *previewWriter) GetTable(id schema.TableID) (*target.Table, error) {
 		return table, nil
 	}
 	if w.sources[id] == nil {
-		return nil, newSequenceError("a change of table %x without its descriptor", id)
+		return nil, sessionerror.NewUnexpectedMessage("a change of table %x without its descriptor", id)
 	}
 	for _, other := range w.tables {
 		// The planner orders the changes of one descriptor, and only those of different partitions need no order.

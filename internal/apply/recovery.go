@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
@@ -35,7 +36,7 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 		return nil, err
 	}
 	if subscriberStore.IsDropped {
-		return nil, &stopError{state: protocol.StateLost, text: fmt.Sprintf("the subscription was dropped; run `pgfanout resync %s` to start it again", a.subscription.Name)}
+		return nil, &sessionerror.Stop{State: protocol.StateLost, Text: fmt.Sprintf("the subscription was dropped; run `pgfanout resync %s` to start it again", a.subscription.Name)}
 	}
 	// DDL such as VACUUM FULL can begin to wait for a prepared transaction after order.Recover has looked for it.
 	for {

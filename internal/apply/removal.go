@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -238,7 +239,7 @@ func (e rowRemover) moveDetachedRows(change *schema.TableChange, allChanges []*s
 			return rowRemover{e.selectChanges(change, former)}.moveRows(former, change, former.Removals[index].Bound.FormatCondition(""))
 		}
 	}
-	return newSequenceError("the detached table %s without its former root", name)
+	return sessionerror.NewUnexpectedMessage("the detached table %s without its former root", name)
 }
 
 func (e rowRemover) moveRows(former, change *schema.TableChange, condition string) error {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -22,7 +23,7 @@ func (e *ddlRunner) writeWithoutTriggers(staged *refill, write func() error) err
 	if refusal, err := tryStatement(e.sessionContext, e.store.Conn, staged.triggers.StartSQL); err != nil {
 		return err
 	} else if refusal != nil {
-		return newTriggerError(staged.change, staged.previous, "it was rewritten, and its triggers cannot be disabled for that: "+describeCause(refusal))
+		return newTriggerError(staged.change, staged.previous, "it was rewritten, and its triggers cannot be disabled for that: "+sessionerror.DescribeCause(refusal))
 	}
 	if err := write(); err != nil {
 		return err
@@ -147,7 +148,7 @@ func (e *ddlRunner) insertRefill(staged *refill) error {
 	if raised := target.ConvertRaisedFailure(err); !errors.Is(err, raised) {
 		return raised
 	} else if isRefusal(err) {
-		return newStopError(e.header, "rewrite of table "+source.Name.String()+": ", err)
+		return sessionerror.NewStop(e.header, "rewrite of table "+source.Name.String()+": ", err)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 )
@@ -31,20 +32,20 @@ type replayPolicy struct {
 	rowByRowEndTime    time.Time
 }
 
-func (p *replayPolicy) recordFailure(failure *replayError, now time.Time) {
-	isOutdated := target.IsOutdatedModel(failure.cause)
+func (p *replayPolicy) recordFailure(failure *sessionerror.Replay, now time.Time) {
+	isOutdated := target.IsOutdatedModel(failure.Cause)
 	// Most first failures are false, and batches in the next order find that out much faster than a replay.
-	if !isOutdated && p.getUniqueOrder(now) != plan.UniqueOrderNone || failure.startLSN <= p.lastFailedLSN {
-		p.replayed = order.LSNRange{StartLSN: failure.startLSN, EndLSN: failure.endLSN}
+	if !isOutdated && p.getUniqueOrder(now) != plan.UniqueOrderNone || failure.StartLSN <= p.lastFailedLSN {
+		p.replayed = order.LSNRange{StartLSN: failure.StartLSN, EndLSN: failure.EndLSN}
 	}
 	if isOutdated {
-		p.lastFailedLSN = failure.endLSN
+		p.lastFailedLSN = failure.EndLSN
 		return
 	}
-	if failure.startLSN >= p.lastFailedLSN {
+	if failure.StartLSN >= p.lastFailedLSN {
 		p.recordRecurrence(now)
 	}
-	p.lastFailedLSN = failure.endLSN
+	p.lastFailedLSN = failure.EndLSN
 	p.uniqueOrder = min(p.getUniqueOrder(now)+1, plan.UniqueOrderByStream)
 	p.expirationTime = now.Add(uniqueOrderDuration)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/base/pg"
 )
 
@@ -16,7 +17,7 @@ func TestUniqueOrderRisesWithEachFailureAndExpires(t *testing.T) {
 		if actual := policy.getUniqueOrder(now); actual != expected {
 			t.Fatalf("order: expected %d, actual %d", expected, actual)
 		}
-		policy.recordFailure(&replayError{}, now)
+		policy.recordFailure(&sessionerror.Replay{}, now)
 	}
 	if actual := policy.getUniqueOrder(now.Add(2 * uniqueOrderDuration)); actual != plan.UniqueOrderNone {
 		t.Fatalf("order after its duration: expected %d, actual %d", plan.UniqueOrderNone, actual)
@@ -33,7 +34,7 @@ func TestOnlyRecurringFailuresEndMerging(t *testing.T) {
 		now := time.Unix(1, 0)
 		for index := range pg.LSN(maxRecurrenceCount) {
 			now = now.Add(test.interval)
-			policy.recordFailure(&replayError{startLSN: index * test.lsnDistance, endLSN: index*test.lsnDistance + 10}, now)
+			policy.recordFailure(&sessionerror.Replay{StartLSN: index * test.lsnDistance, EndLSN: index*test.lsnDistance + 10}, now)
 		}
 		if actual := policy.isRowByRow(now); actual != test.expected || policy.isRowByRow(now.Add(rowByRowDuration)) {
 			t.Errorf("%+v: actual isRowByRow %t, until %s", test, actual, policy.rowByRowEndTime)

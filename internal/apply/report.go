@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
@@ -47,12 +48,12 @@ func (p *statusTracker) getReport() protocol.Report {
 	}
 	switch current := p.getProblem(); {
 	case current != nil:
-		report.State = current.state
-		report.Error = current.text
-		report.ErrorLSN = current.lsn
-		report.Failure = current.cause
-		if p.stop != nil && current.state != protocol.StateLost {
-			report.ErrorLSN = cmp.Or(current.lsn, p.stop.lsn)
+		report.State = current.State
+		report.Error = current.Text
+		report.ErrorLSN = current.Lsn
+		report.Failure = current.Cause
+		if p.stop != nil && current.State != protocol.StateLost {
+			report.ErrorLSN = cmp.Or(current.Lsn, p.stop.Lsn)
 		}
 	case !p.isStreaming:
 		report.State = protocol.StateDisconnected
@@ -77,12 +78,12 @@ func (p *statusTracker) describeCopy(report *protocol.Report) {
 	report.CopiedRowCount = status.RowCount
 	report.EstimatedRowCount = status.EstimatedRowCount
 	if status.RowsPerSecond > 0 {
-		report.CopyTable = toUTF8(p.info.Encoding, status.Table.String())
+		report.CopyTable = sessionerror.ToUTF8(p.info.Encoding, status.Table.String())
 		report.CopyRowsPerSecond = status.RowsPerSecond
 		report.CopyRemainingSeconds = status.RemainingTime.Seconds()
 	}
 	if status.LastRestart.Count > 0 {
-		report.CopyRestart = status.LastRestart.Describe(func(name string) string { return toUTF8(p.info.Encoding, name) })
+		report.CopyRestart = status.LastRestart.Describe(func(name string) string { return sessionerror.ToUTF8(p.info.Encoding, name) })
 	}
 	switch {
 	case status.WaitDuration >= maxCopyWaitDuration:
@@ -115,7 +116,7 @@ func listPrepared(state *order.State, maxCount int) []protocol.PreparedTransacti
 	all := state.ListPrepared()
 	list := make([]protocol.PreparedTransaction, min(len(all), maxCount))
 	for index := range list {
-		list[index] = protocol.PreparedTransaction{GID: toUTF8(state.Encoding, all[index].GID), LSN: all[index].LSN, PreparedAt: all[index].Time.ToTime()}
+		list[index] = protocol.PreparedTransaction{GID: sessionerror.ToUTF8(state.Encoding, all[index].GID), LSN: all[index].LSN, PreparedAt: all[index].Time.ToTime()}
 	}
 	return list
 }

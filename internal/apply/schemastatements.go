@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -183,15 +184,15 @@ func (e *ddlRunner) tryScan(statement ddl.Statement) (refusal, err error) {
 // logStatement reports a statement that has succeeded, or has failed with ignoredErr.
 func (e *ddlRunner) logStatement(sql string, ignoredErr error) {
 	if ignoredErr != nil {
-		e.logger.Warn("omitted a schema change", "statement", toUTF8(e.info.Encoding, sql), "cause", toUTF8(e.info.Encoding, describeCause(ignoredErr)))
+		e.logger.Warn("omitted a schema change", "statement", sessionerror.ToUTF8(e.info.Encoding, sql), "cause", sessionerror.ToUTF8(e.info.Encoding, sessionerror.DescribeCause(ignoredErr)))
 	} else {
-		e.logger.Info("changed the schema", "statement", toUTF8(e.info.Encoding, sql), "lsn", e.header.LSN)
+		e.logger.Info("changed the schema", "statement", sessionerror.ToUTF8(e.info.Encoding, sql), "lsn", e.header.LSN)
 	}
 }
 
 // isRefusal reports whether the subscriber has rejected a statement for another cause than a lock or a lack of memory.
 func isRefusal(err error) bool {
-	return err != nil && isRejection(err) && !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable, sqlconn.CodeOutOfMemory)
+	return err != nil && sessionerror.IsRejection(err) && !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable, sqlconn.CodeOutOfMemory)
 }
 
 // describeRefusal turns the subscriber's rejection of one of statements into a failure with all of them.
@@ -199,7 +200,7 @@ func describeRefusal(err error, statements []ddl.Statement) error {
 	if !isRefusal(err) {
 		return err
 	}
-	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s", describeCause(err)).WithRepairSQL(ddl.FormatScript(statements))
+	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s", sessionerror.DescribeCause(err)).WithRepairSQL(ddl.FormatScript(statements))
 }
 
 // reportCopyReason requests a copy, unless that would overwrite the subscriber's own values.

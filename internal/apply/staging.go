@@ -10,6 +10,7 @@ import (
 
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/sqlconn"
@@ -133,13 +134,13 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		attempt.malformedValueCount++
 		return order.NewBoundedRestart("the fields of a copied type may have changed")
 	}
-	if _, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal && isRejection(err) {
+	if _, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal && sessionerror.IsRejection(err) {
 		subject := ""
 		if tableError, hasTable := errors.AsType[*copier.TableError](err); hasTable {
 			subject = "table " + tableError.Table.String() + ": "
 			err = tableError.Cause
 		}
-		return newStopError(&entry.Header{Kind: entry.Copy}, subject, err)
+		return sessionerror.NewStop(&entry.Header{Kind: entry.Copy}, subject, err)
 	}
 	if err != nil {
 		return err
@@ -161,11 +162,11 @@ func (s *stagingLoader) dropStaging() error {
 	defer sqlconn.Close(conn)
 	defer s.progress.hasManyStagingTables.Store(false)
 	for delay := time.Second; ; delay = min(2*delay, time.Hour) {
-		if err = s.store.ID.DropAllStaging(s.ctx, conn); !isRejection(err) {
+		if err = s.store.ID.DropAllStaging(s.ctx, conn); !sessionerror.IsRejection(err) {
 			return err
 		}
 		s.progress.hasManyStagingTables.Store(false)
-		s.logger.Warn("cannot drop the staging tables of a committed copy", "error", describeCause(err), "retry_delay", delay)
+		s.logger.Warn("cannot drop the staging tables of a committed copy", "error", sessionerror.DescribeCause(err), "retry_delay", delay)
 		if task.Sleep(s.ctx, delay) != nil {
 			return nil
 		}

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"pgfanout/internal/apply/sessionerror"
 )
 
 const (
@@ -53,11 +55,11 @@ func (w *startupWatcher) finishSteps() {
 }
 
 // getProblem returns nil unless the steps have lasted for silenceReportDelay.
-func (w *startupWatcher) getProblem(subscriptionName string) *problem {
+func (w *startupWatcher) getProblem(subscriptionName string) *sessionerror.Reported {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if !w.isSlow {
 		return nil
 	}
-	return newProblem(fmt.Errorf("the applier has had no stream for more than %s, and waits for %s", silenceReportDelay, w.step), subscriptionName, "")
+	return sessionerror.NewReported(fmt.Errorf("the applier has had no stream for more than %s, and waits for %s", silenceReportDelay, w.step), subscriptionName, "")
 }

@@ -11,6 +11,7 @@ import (
 
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
@@ -66,18 +67,18 @@ type statusTracker struct {
 	sessionSequence int64
 	// problem is the last session's error. It is cleared when a stream opens, or, if it stopped the
 	// subscription at a change, when a later session applies something.
-	problem *problem
-	// recurring outlasts problem until its recurrenceDeadline or the next progress.
-	recurring     *problem
-	stall         *problem // set by stallWatcher
-	longStatement string   // set by stallWatcher
+	problem *sessionerror.Reported
+	// recurring outlasts problem until its RecurrenceDeadline or the next progress.
+	recurring     *sessionerror.Reported
+	stall         *sessionerror.Reported // set by stallWatcher
+	longStatement string                 // set by stallWatcher
 	// stop is the last problem at a transaction, until the next progress. It outlasts the errors of
 	// sessions that do not reach that transaction, as while an operator's command fences the applier.
-	stop *problem
+	stop *sessionerror.Reported
 	// answeredAt is when the subscriber last completed a batch or a check of the monitor.
 	answeredAt       time.Time
-	missingRows      *problem // set by fileChecker
-	hasUnprovenTable bool     // likewise
+	missingRows      *sessionerror.Reported // set by fileChecker
+	hasUnprovenTable bool                   // likewise
 	checkTimes       checkTimes
 	hasSeveralHosts  bool
 	followedEpoch    protocol.FollowedEpoch
@@ -101,7 +102,7 @@ func (p *statusTracker) recordReceipt(generation protocol.Generation, receiptTim
 	defer p.mutex.Unlock()
 	if err == nil {
 		p.checkTimes.lastReceipt = receiptTime
-	} else if classifyError(err) == protocol.StateLost && generation != 0 && generation == p.info.Generation {
+	} else if sessionerror.Classify(err) == protocol.StateLost && generation != 0 && generation == p.info.Generation {
 		p.lossReport = err
 	}
 }
@@ -150,7 +151,7 @@ func (p *statusTracker) startStream(info protocol.StreamInfo) {
 	p.info = info
 	p.isStreaming = true
 	p.lossReport = nil
-	if p.problem != nil && !p.problem.isAtEntry {
+	if p.problem != nil && !p.problem.IsAtEntry {
 		p.problem = p.stop
 	}
 }
@@ -158,7 +159,7 @@ func (p *statusTracker) startStream(info protocol.StreamInfo) {
 func (p *statusTracker) clearCopyProblem() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.problem != nil && (p.problem.isCopy || p.problem.lsn == 0) {
+	if p.problem != nil && (p.problem.IsCopy || p.problem.Lsn == 0) {
 		p.problem = nil
 	}
 }
@@ -198,28 +199,28 @@ func (p *statusTracker) applyBatch(batch *order.Batch) {
 	p.applied.ApplyVerdicts(record.Verdicts...)
 	p.total = order.Progress{Time: max(p.total.Time, batch.Time), TransactionCount: p.total.TransactionCount + batch.TransactionCount, ResumeLSN: batch.ResumeLSN}
 	// A stop follows all earlier entries, so the position advances below it only after a failover or restore.
-	if lsn := p.applied.Position.LSN; p.problem != nil && p.problem.lsn != 0 && !p.problem.isCopy && lsn > min(p.problem.lsn, previousLSN) {
+	if lsn := p.applied.Position.LSN; p.problem != nil && p.problem.Lsn != 0 && !p.problem.IsCopy && lsn > min(p.problem.Lsn, previousLSN) {
 		p.problem = nil
 	}
 }
 
 // setError records why the session ended. It returns that as displayed, and whether the previous
 // session ended differently.
-func (p *statusTracker) setError(err error, recurrenceDeadline time.Time) (current *problem, isNew bool) {
+func (p *statusTracker) setError(err error, recurrenceDeadline time.Time) (current *sessionerror.Reported, isNew bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	current = newProblem(err, p.subscription, p.info.Encoding)
+	current = sessionerror.NewReported(err, p.subscription, p.info.Encoding)
 	// A stall explains a timeout, and the next session meets it again.
 	if !errors.Is(err, context.DeadlineExceeded) {
 		p.stall = nil
 	}
 	// A relay refuses a copy only after the stream has opened.
-	current.isAtEntry = current.isAtEntry || current.state == protocol.StateBlocked && p.isStreaming && p.applied.NeedsCopy()
-	current.recurrenceDeadline = recurrenceDeadline
-	isNew = p.recurring == nil || p.recurring.text != current.text
+	current.IsAtEntry = current.IsAtEntry || current.State == protocol.StateBlocked && p.isStreaming && p.applied.NeedsCopy()
+	current.RecurrenceDeadline = recurrenceDeadline
+	isNew = p.recurring == nil || p.recurring.Text != current.Text
 	p.problem = current
 	p.recurring = current
-	if current.isAtEntry && current.lsn != 0 && !current.isCopy {
+	if current.IsAtEntry && current.Lsn != 0 && !current.IsCopy {
 		p.stop = current
 	}
 	p.isStreaming = false
@@ -234,20 +235,20 @@ func (p *statusTracker) setStall(cause *failure.Error, longStatement string) {
 	p.longStatement = longStatement
 	p.stall = nil
 	if cause != nil {
-		p.stall = newProblem(cause, p.subscription, "")
+		p.stall = sessionerror.NewReported(cause, p.subscription, "")
 	}
 }
 
 // getProblem returns what a report shows, or nil.
-func (p *statusTracker) getProblem() *problem {
-	if p.recurring != nil && time.Now().Before(p.recurring.recurrenceDeadline) {
+func (p *statusTracker) getProblem() *sessionerror.Reported {
+	if p.recurring != nil && time.Now().Before(p.recurring.RecurrenceDeadline) {
 		return cmp.Or(p.stall, p.recurring)
 	}
 	if slowStartup := p.startup.getProblem(p.subscription); slowStartup != nil {
 		return cmp.Or(p.stall, p.problem, slowStartup)
 	}
 	if p.isStreaming && time.Since(p.answeredAt) > silenceReportDelay {
-		return cmp.Or(p.stall, p.problem, newProblem(errSubscriberSilent, p.subscription, ""))
+		return cmp.Or(p.stall, p.problem, sessionerror.NewReported(errSubscriberSilent, p.subscription, ""))
 	}
 	if p.applied.NeedsCopy() {
 		return cmp.Or(p.stall, p.problem)
@@ -343,6 +344,6 @@ func (p *statusTracker) setFileFindings(hasUnprovenTable bool, cause *failure.Er
 	p.hasUnprovenTable = hasUnprovenTable
 	p.missingRows = nil
 	if cause != nil {
-		p.missingRows = newProblem(cause, p.subscription, "")
+		p.missingRows = sessionerror.NewReported(cause, p.subscription, "")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
@@ -43,7 +44,7 @@ func TestStopOutlastsFenceOfCommand(t *testing.T) {
 		}
 	}
 	startStream()
-	p.setError(&stopError{state: protocol.StateConflict, lsn: 160, isAtEntry: true}, time.Time{})
+	p.setError(&sessionerror.Stop{State: protocol.StateConflict, Lsn: 160, IsAtEntry: true}, time.Time{})
 	p.setStall(failure.New(failure.CodeLockWait, "the fence is locked"), "")
 	requireReport(protocol.StateBlocked, 160)
 	p.setError(context.DeadlineExceeded, time.Time{})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
@@ -31,7 +32,7 @@ func watchEpochs(ctx context.Context, cfg *config.Config, subscriptionName strin
 		request.EpochAge = time.Since(claimTime)
 		responses, _ := sendPrimaryRequest(ctx, cfg, identity, request) // repeated if it fails
 		if slices.ContainsFunc(responses, func(response protocol.PrimaryResponse) bool { return response.HasLaterEpoch }) {
-			return ErrSuperseded
+			return sessionerror.ErrSuperseded
 		}
 	}
 	return nil

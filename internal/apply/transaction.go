@@ -4,6 +4,7 @@ import (
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
@@ -54,14 +55,14 @@ func (b *batchTransaction) queueTwoPhaseCommands(conn *pipeline.Conn, _ store.ID
 
 func (b *batchTransaction) describeFailure(err error) error {
 	switch verdicts := b.Record.Verdicts; {
-	case !isRejection(err), b.size == 0 && len(verdicts) == 0:
+	case !sessionerror.IsRejection(err), b.size == 0 && len(verdicts) == 0:
 		return err
 	case b.ReplayedVerdict != nil:
-		return newStopError(b.ReplayedVerdict, "", err)
+		return sessionerror.NewStop(b.ReplayedVerdict, "", err)
 	case len(verdicts) > 0:
-		return &replayError{startLSN: b.StartLSN, endLSN: verdicts[len(verdicts)-1].Position.LSN, cause: err}
+		return &sessionerror.Replay{StartLSN: b.StartLSN, EndLSN: verdicts[len(verdicts)-1].Position.LSN, Cause: err}
 	default:
-		return &replayError{startLSN: b.StartLSN, endLSN: b.Record.Position.LSN, cause: err}
+		return &sessionerror.Replay{StartLSN: b.StartLSN, EndLSN: b.Record.Position.LSN, Cause: err}
 	}
 }
 
@@ -91,8 +92,8 @@ func (p *prepareTransaction) queueTwoPhaseCommands(conn *pipeline.Conn, id store
 }
 
 func (p *prepareTransaction) describeFailure(err error) error {
-	if isRejection(err) {
-		return &replayError{startLSN: p.header.LSN, endLSN: p.header.EndLSN, cause: err}
+	if sessionerror.IsRejection(err) {
+		return &sessionerror.Replay{StartLSN: p.header.LSN, EndLSN: p.header.EndLSN, Cause: err}
 	}
 	return err
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -49,7 +49,7 @@ func TestPausedApplierExitsBesideItsReplacement(t *testing.T) {
 	subscriber.Applier.Resume()
 	top.Publisher.MustExec(t, "INSERT INTO item VALUES (2)")
 	if code, err := subscriber.Applier.Wait(t.Context()); err != nil || code != 4 {
-		t.Fatalf("exit code after %q: expected 4, actual %d, %v", apply.ErrSuperseded, code, err)
+		t.Fatalf("exit code after %q: expected 4, actual %d, %v", sessionerror.ErrSuperseded, code, err)
 	}
 	top.RequireConverged(t)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
@@ -135,7 +136,7 @@ func (e *ddlRunner) requireSourceType(relabeled *ddl.Type, generator *ddl.Genera
 	slice, err := e.listSliceTables() // release 0.2 did not record that a table has left it
 	var columns []string
 	for _, user := range users {
-		if containsTable(slice, toUTF8(e.info.Encoding, user.Quote())) {
+		if containsTable(slice, sessionerror.ToUTF8(e.info.Encoding, user.Quote())) {
 			columns = append(columns, user.Description)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/monitoring"
 	"pgfanout/internal/cli/provision"
@@ -137,9 +138,9 @@ func (a *application) runDaemon(ctx context.Context, cfg *config.Config, d daemo
 	case err == nil || (ctx.Err() != nil && errors.Is(err, context.Canceled)):
 		logger.Info("stopped")
 		return nil
-	case errors.Is(err, apply.ErrLost):
+	case errors.Is(err, sessionerror.ErrLost):
 		code = exitLost
-	case errors.Is(err, apply.ErrSuperseded):
+	case errors.Is(err, sessionerror.ErrSuperseded):
 		code = exitSuperseded
 	}
 	logger.Error("exiting", "error", err, "exit_code", code)

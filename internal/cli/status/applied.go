@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
@@ -38,7 +38,7 @@ type waitPosition struct {
 func (s *Subscription) checkApplied(expected waitPosition) error {
 	switch {
 	case s.State == protocol.StateLost:
-		return apply.ErrLost
+		return sessionerror.ErrLost
 	case s.view.SlotStatus == nil || s.view.Report == nil:
 		return errNoReport
 	case !s.view.hasHistory(expected):

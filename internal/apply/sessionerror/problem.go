@@ -1,4 +1,4 @@
-package apply
+package sessionerror
 
 import (
 	"encoding/json"
@@ -23,56 +23,56 @@ const (
 	maxRepairSQLSize   = 192 << 10 // in JSON
 )
 
-// problem is an error as reports show it. Its text is in UTF-8.
-type problem struct {
-	state protocol.State
-	text  string // the cause and the remedy
-	lsn   pg.LSN // of the transaction that cannot be applied, or 0
-	cause *failure.Error
-	// isAtEntry reports that the stream opens, and the error occurs at one of its entries.
-	isAtEntry bool
-	isCopy    bool // see stopError
-	// recurrenceDeadline is that of retryPolicy.getRecurrenceDeadline.
-	recurrenceDeadline time.Time
+// Reported is an error as reports show it. Its text is in UTF-8.
+type Reported struct {
+	State protocol.State
+	Text  string // the cause and the remedy
+	Lsn   pg.LSN // of the transaction that cannot be applied, or 0
+	Cause *failure.Error
+	// IsAtEntry reports that the stream opens, and the error occurs at one of its entries.
+	IsAtEntry bool
+	IsCopy    bool // see Stop
+	// RecurrenceDeadline is that of retryPolicy.getRecurrenceDeadline.
+	RecurrenceDeadline time.Time
 }
 
-// newProblem describes err, whose names and values can be in the given encoding.
-func newProblem(err error, subscription, encoding string) *problem {
+// NewReported describes err, whose names and values can be in the given encoding.
+func NewReported(err error, subscription, encoding string) *Reported {
 	if errors.Is(err, codec.ErrMalformed) {
 		err = failure.New(failure.CodeFormatMismatch, "%v", err)
 	}
-	stop, isStop := errors.AsType[*stopError](err)
-	if isLockTableFull(err) {
+	stop, isStop := errors.AsType[*Stop](err)
+	if IsLockTableFull(err) {
 		err = failure.New(failure.CodeLockTableFull, "%v", err)
-	} else if isStop && stop.isCopy && sqlconn.GetErrorCode(stop.cause) != "" && classifyError(stop.cause) == protocol.StateConflict {
+	} else if isStop && stop.IsCopy && sqlconn.GetErrorCode(stop.Cause) != "" && Classify(stop.Cause) == protocol.StateConflict {
 		err = failure.New(failure.CodeCopyRejected, "%v", err)
 	}
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	convertText := func(text string) string {
 		if !isRefusal {
-			text = toUTF8(encoding, text)
+			text = ToUTF8(encoding, text)
 		}
 		return text
 	}
-	described := &problem{state: classifyError(err), text: convertText(failure.DescribeError(err, subscription))}
+	described := &Reported{State: Classify(err), Text: convertText(failure.DescribeError(err, subscription))}
 	if isRefusal && refusal.Failure != nil { // a stream does not know the subscription's name for the remedy
-		described.text = convertText(refusal.Failure.Describe(subscription))
+		described.Text = convertText(refusal.Failure.Describe(subscription))
 	}
-	described.cause = toFailure(err, described.state).ConvertText(convertText)
+	described.Cause = toFailure(err, described.State).ConvertText(convertText)
 	described.limitSize()
 	if isStop {
-		described.lsn = stop.lsn
-		described.isAtEntry = stop.isAtEntry
-		described.isCopy = stop.isCopy
+		described.Lsn = stop.Lsn
+		described.IsAtEntry = stop.IsAtEntry
+		described.IsCopy = stop.IsCopy
 	}
-	if described.lsn != 0 {
-		described.cause.LSN = described.lsn
+	if described.Lsn != 0 {
+		described.Cause.LSN = described.Lsn
 	}
 	return described
 }
 
-// isLockTableFull relies on the hint, which names the setting in every language.
-func isLockTableFull(err error) bool {
+// IsLockTableFull relies on the hint, which names the setting in every language.
+func IsLockTableFull(err error) bool {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
 	return isServerError && serverError.Code == sqlconn.CodeOutOfMemory && strings.Contains(serverError.Hint, "max_locks_per_transaction")
 }
@@ -86,16 +86,16 @@ func toFailure(err error, state protocol.State) *failure.Error {
 }
 
 // limitSize never leaves a part of the repair SQL, which could drop an object without creating it again.
-func (p *problem) limitSize() {
-	sql, reference := p.cause.RepairSQL, "run the repair_sql of `pgfanout status --json`"
-	if sql != "" && len(p.text) > maxProblemTextSize {
+func (p *Reported) limitSize() {
+	sql, reference := p.Cause.RepairSQL, "run the repair_sql of `pgfanout status --json`"
+	if sql != "" && len(p.Text) > maxProblemTextSize {
 		if encoded, err := json.Marshal(sql); err != nil || len(encoded) > maxRepairSQLSize {
 			sql, reference = "", fmt.Sprintf("the SQL is omitted because it exceeds %d bytes", maxRepairSQLSize)
 		}
-		p.text = strings.Replace(p.text, p.cause.RepairSQL, reference, 1)
+		p.Text = strings.Replace(p.Text, p.Cause.RepairSQL, reference, 1)
 	}
-	p.text = shortenText(p.text)
-	p.cause = p.cause.ConvertText(shortenText).WithRepairSQL(sql)
+	p.Text = shortenText(p.Text)
+	p.Cause = p.Cause.ConvertText(shortenText).WithRepairSQL(sql)
 }
 
 // shortenText removes the middle of a long text, since its end has the remedy.

@@ -1,4 +1,4 @@
-package apply
+package sessionerror
 
 import (
 	"cmp"
@@ -26,47 +26,47 @@ var (
 	// ErrSuperseded reports that another applier has started for the subscription.
 	ErrSuperseded = store.ErrSuperseded
 
-	// errExternallyCommitted is the conflict at a PREPARE whose rows the subscriber already has.
-	errExternallyCommitted = &stopError{state: protocol.StateConflict, text: "it was committed manually on the subscriber; " +
+	// ErrExternallyCommitted is the conflict at a PREPARE whose rows the subscriber already has.
+	ErrExternallyCommitted = &Stop{State: protocol.StateConflict, Text: "it was committed manually on the subscriber; " +
 		"skip it, and then resync its tables if the publisher rolls it back or they were copied in the meantime"}
 )
 
-// stopError stops the subscription until its cause is removed.
-type stopError struct {
-	state protocol.State
-	lsn   pg.LSN // of the transaction that cannot be applied, or 0
-	// entryTime and isPrepare describe the entry at lsn.
-	entryTime pg.Timestamp
-	isPrepare bool
-	// isAtEntry reports that the stream opens, and the error occurs at one of its entries.
-	isAtEntry bool
-	isCopy    bool   // the error is that of a copy, which cannot be skipped
-	text      string // in the publisher's encoding
-	cause     error  // what text describes, or nil
+// Stop stops the subscription until its cause is removed.
+type Stop struct {
+	State protocol.State
+	Lsn   pg.LSN // of the transaction that cannot be applied, or 0
+	// EntryTime and IsPrepare describe the entry at lsn.
+	EntryTime pg.Timestamp
+	IsPrepare bool
+	// IsAtEntry reports that the stream opens, and the error occurs at one of its entries.
+	IsAtEntry bool
+	IsCopy    bool   // the error is that of a copy, which cannot be skipped
+	Text      string // in the publisher's encoding
+	Cause     error  // what text describes, or nil
 }
 
-func (e *stopError) Error() string { return e.text }
+func (e *Stop) Error() string { return e.Text }
 
-func (e *stopError) Unwrap() error { return e.cause }
+func (e *Stop) Unwrap() error { return e.Cause }
 
-// replayError reports a failure of merged or reordered changes. It is a conflict only if it recurs
-// when the entries between startLSN and endLSN are replayed exactly.
-type replayError struct {
-	startLSN, endLSN pg.LSN
-	cause            error
+// Replay reports a failure of merged or reordered changes. It is a conflict only if it recurs
+// when the entries between StartLSN and EndLSN are replayed exactly.
+type Replay struct {
+	StartLSN, EndLSN pg.LSN
+	Cause            error
 }
 
-func (e *replayError) Error() string { return e.cause.Error() }
+func (e *Replay) Error() string { return e.Cause.Error() }
 
 var statesByFailureCode = map[failure.Code]protocol.State{
 	failure.CodeConflict: protocol.StateConflict,
 	failure.CodeSlotLost: protocol.StateLost,
 }
 
-// classifyError returns the state in which err leaves a subscription.
-func classifyError(err error) protocol.State {
-	if stop, isStop := errors.AsType[*stopError](err); isStop {
-		return stop.state
+// Classify returns the state in which err leaves a subscription.
+func Classify(err error) protocol.State {
+	if stop, isStop := errors.AsType[*Stop](err); isStop {
+		return stop.State
 	}
 	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure {
 		return cmp.Or(statesByFailureCode[cause.Code], protocol.StateBlocked)
@@ -96,26 +96,26 @@ func classifyError(err error) protocol.State {
 	}
 }
 
-// getRootCause returns the innermost error, which lacks details that differ between attempts, such as ports.
-func getRootCause(err error) error {
+// GetRootCause returns the innermost error, which lacks details that differ between attempts, such as ports.
+func GetRootCause(err error) error {
 	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
 		causes := joined.Unwrap()
-		return getRootCause(causes[len(causes)-1])
+		return GetRootCause(causes[len(causes)-1])
 	}
 	if cause := errors.Unwrap(err); cause != nil {
-		return getRootCause(cause)
+		return GetRootCause(cause)
 	}
 	return err
 }
 
-// isRejection reports whether err is the subscriber's answer to a change, not a loss of connection.
-func isRejection(err error) bool {
-	state := classifyError(err)
+// IsRejection reports whether err is the subscriber's answer to a change, not a loss of connection.
+func IsRejection(err error) bool {
+	state := Classify(err)
 	return state == protocol.StateConflict || state == protocol.StateBlocked
 }
 
-// describeCause returns the text of an error, with a server's detail and hint.
-func describeCause(err error) string {
+// DescribeCause returns the text of an error, with a server's detail and hint.
+func DescribeCause(err error) string {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
 	if !isServerError {
 		return err.Error()
@@ -129,17 +129,17 @@ func describeCause(err error) string {
 	return strings.Join(parts, ": ")
 }
 
-// newStopError describes the rejection of an entry. subject names the change, if it is known.
-func newStopError(header *entry.Header, subject string, cause error) *stopError {
+// NewStop describes the rejection of an entry. subject names the change, if it is known.
+func NewStop(header *entry.Header, subject string, cause error) *Stop {
 	if raised := target.ConvertRaisedFailure(cause); !errors.Is(cause, raised) {
-		return newStopError(header, "", raised)
+		return NewStop(header, "", raised)
 	}
 	if header.Kind == entry.Copy {
-		return &stopError{state: protocol.StateBlocked, isAtEntry: true, isCopy: true, cause: cause, text: "copy: " + subject + describeCause(cause)}
+		return &Stop{State: protocol.StateBlocked, IsAtEntry: true, IsCopy: true, Cause: cause, Text: "copy: " + subject + DescribeCause(cause)}
 	}
 	if serverError, isServerError := errors.AsType[*pgconn.PgError](cause); isServerError && serverError.Code == sqlconn.CodeFeatureNotSupported &&
 		(serverError.Routine == "PrepareTransaction" || strings.HasPrefix(serverError.Routine, "AtPrepare_") || serverError.Routine == "PreCommit_Portals") {
-		cause = failure.New(failure.CodeSubscriberSchema, "a trigger prevents its PREPARE: %s; change that trigger, or set two_phase = false and run `pgfanout resync`", describeCause(cause))
+		cause = failure.New(failure.CodeSubscriberSchema, "a trigger prevents its PREPARE: %s; change that trigger, or set two_phase = false and run `pgfanout resync`", DescribeCause(cause))
 	}
 	text := fmt.Sprintf("transaction %d at LSN %s", header.XID, header.LSN)
 	if header.XID == 0 {
@@ -148,14 +148,14 @@ func newStopError(header *entry.Header, subject string, cause error) *stopError 
 	if header.Kind != entry.Commit && (header.XID != 0 || header.GID != "") {
 		text += fmt.Sprintf(" with GID %q", header.GID)
 	}
-	return &stopError{
-		state: classifyError(cause), lsn: header.LSN, entryTime: header.Time, isPrepare: header.Kind == entry.Prepare, isAtEntry: true,
-		cause: cause, text: text + ": " + subject + describeCause(cause),
+	return &Stop{
+		State: Classify(cause), Lsn: header.LSN, EntryTime: header.Time, IsPrepare: header.Kind == entry.Prepare, IsAtEntry: true,
+		Cause: cause, Text: text + ": " + subject + DescribeCause(cause),
 	}
 }
 
-// toUTF8 converts text for display. Text that cannot be converted is quoted instead.
-func toUTF8(encoding, text string) string {
+// ToUTF8 converts text for display. Text that cannot be converted is quoted instead.
+func ToUTF8(encoding, text string) string {
 	if encoding == "" {
 		return text
 	}
@@ -166,16 +166,16 @@ func toUTF8(encoding, text string) string {
 	return converted
 }
 
-var newSequenceError = order.NewSequenceError
+var NewUnexpectedMessage = order.NewSequenceError
 
-var errStreamHeld = order.NewRestart("an entry requires a copy")
+var ErrStreamHeld = order.NewRestart("an entry requires a copy")
 
-// precedingEntryError ends a session at an entry that would hold the stream while a fileChecker's copy is pending. That copy can be
+// PrecedingEntry ends a session at an entry that would hold the stream while a fileChecker's copy is pending. That copy can be
 // the only reason, as for the publisher's counterpart of a local ALTER TABLE, so the entry is first applied without it.
-type precedingEntryError struct{ lsn pg.LSN }
+type PrecedingEntry struct{ Lsn pg.LSN }
 
-func (e *precedingEntryError) Error() string { return e.Unwrap().Error() }
+func (e *PrecedingEntry) Error() string { return e.Unwrap().Error() }
 
-func (e *precedingEntryError) Unwrap() error {
-	return order.NewRestart("the automatic copies are delayed until after the entry at LSN %s", e.lsn)
+func (e *PrecedingEntry) Unwrap() error {
+	return order.NewRestart("the automatic copies are delayed until after the entry at LSN %s", e.Lsn)
 }
