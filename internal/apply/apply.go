@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
@@ -76,7 +77,7 @@ type applier struct {
 	copy           copyAttempt
 	localWrites    target.LocalWriteDetector
 	cycles         cycle.Detector
-	poolLimit      poolLimit
+	poolLimit      connection.PoolLimit
 	replays        replayPolicy
 }
 

@@ -62,7 +62,7 @@ func (e partitionEditor) addBaselineLinks(change *schema.TableChange) error {
 			return err
 		}
 		link.State = schema.LinkDiscovered
-		if err = pgx.BeginTxFunc(e.sessionContext, e.store.Conn, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL lock_timeout = '250ms'"}, func(pgx.Tx) error {
+		if err = pgx.BeginTxFunc(e.SessionContext, e.Store.Conn, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL lock_timeout = '250ms'"}, func(pgx.Tx) error {
 			return e.addInheritance(&changedTable{change: schema.TableChange{Before: change.After, After: change.After}}, link)
 		}); err != nil {
 			return err

@@ -69,7 +69,7 @@ func (b *batcher) openBatch(capacity int) {
 
 // getPlanSize estimates the memory of one backend's plans, including those of batches that no worker has yet encoded.
 func (b *batcher) getPlanSize() int {
-	return max(int(b.executor.connector.activity.planSize.Load()), b.planner.GetTableCount()*minTablePlanSize)
+	return max(int(b.executor.connector.Activity.PlanSize.Load()), b.planner.GetTableCount()*minTablePlanSize)
 }
 
 // getMaxWorkerCount assumes that every worker in use prepares every statement.
@@ -111,7 +111,7 @@ func (b *batcher) planBuffered(planner *plan.Planner, rows *plan.Batch) error {
 func (b *batcher) PlanPrepare(header *entry.Header, maxIndex schedule.CommitIndex) (schedule.Changes, order.Keys, error) {
 	b.hasPrepares = true
 	changeCount := len(b.buffered.changes)
-	prepare := &prepareTransaction{header: *header, lastDepartureLSN: b.tables.lastDepartureLSN}
+	prepare := &prepareTransaction{header: *header, lastDepartureLSN: b.tables.LastDepartureLSN}
 	prepare.rows = plan.NewBatch(b.openSequence+1, b.replays.isRowByRow(time.Now()), changeCount)
 	if err := b.planBuffered(&b.preparePlanner, prepare.rows); err != nil {
 		return schedule.Changes{}, nil, err
@@ -158,7 +158,7 @@ func (b *batcher) submitDueBatch(sequencer *order.Sequencer) (delay time.Duratio
 }
 
 func (b *batcher) SubmitBatch(recorded *order.Batch) error {
-	if ctx := b.executor.group.ctx; ctx.Err() != nil {
+	if ctx := b.executor.group.Ctx; ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	closed := b.open
@@ -171,7 +171,7 @@ func (b *batcher) SubmitBatch(recorded *order.Batch) error {
 		batch.Verdicts = append(batch.Verdicts, schedule.Verdict{PrepareLSN: verdict.PrepareLSN, IsCommit: verdict.IsCommit})
 	}
 	b.lastSubmitTime = time.Now()
-	b.executor.connector.activity.awaitCount.Add(1)
+	b.executor.connector.Activity.AwaitCount.Add(1)
 	isFull := false
 	b.executor.callScheduler(func(scheduler *schedule.Scheduler) {
 		scheduler.SubmitBatch(batch, readClock())
@@ -184,7 +184,7 @@ func (b *batcher) SubmitBatch(recorded *order.Batch) error {
 }
 
 func (b *batcher) WaitUntilDrained() error {
-	if err := context.Cause(b.executor.group.ctx); err != nil {
+	if err := context.Cause(b.executor.group.Ctx); err != nil {
 		return err
 	}
 	return b.executor.waitUntil((*schedule.Scheduler).IsDrained)

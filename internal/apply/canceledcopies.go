@@ -82,7 +82,7 @@ func (b *tableBinder) checkRemainingLeaves(omittedLeaves []entry.RemainingLeaf) 
 		if !isCopied {
 			continue
 		}
-		root, err := b.store.FindRetiredTable(b.sessionContext, leaf.Root)
+		root, err := b.Store.FindRetiredTable(b.SessionContext, leaf.Root)
 		if err != nil {
 			return err
 		}

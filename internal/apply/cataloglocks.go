@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
@@ -32,10 +33,10 @@ func (w *lockWatcher) releaseCatalogLocks() error {
 	if start.Before(state.nextCheckTime) || !state.hasPrepared() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(w.connector.ctx, controlTimeout)
+	ctx, cancel := context.WithTimeout(w.connector.Ctx, connection.ControlTimeout)
 	defer cancel()
-	holders, err := w.connector.store.ID.ListCatalogLockHolders(ctx, w.conn)
-	state.nextCheckTime = time.Now().Add(max(minCatalogLockCheckInterval, min(catalogLockPauseFactor*time.Since(start), stallTimeout)))
+	holders, err := w.connector.Store.ID.ListCatalogLockHolders(ctx, w.conn)
+	state.nextCheckTime = time.Now().Add(max(minCatalogLockCheckInterval, min(catalogLockPauseFactor*time.Since(start), connection.StallTimeout)))
 	if len(holders) == 0 {
 		return err
 	}
@@ -56,9 +57,9 @@ func (w *lockWatcher) releaseCatalogLocks() error {
 
 // prepareCatalogLockCheck fills the backend's caches for releaseCatalogLocks.
 func (w *lockWatcher) prepareCatalogLockCheck() error {
-	ctx, cancel := context.WithTimeout(w.connector.ctx, controlTimeout)
+	ctx, cancel := context.WithTimeout(w.connector.Ctx, connection.ControlTimeout)
 	defer cancel()
-	if _, err := w.connector.store.ID.ListCatalogLockHolders(ctx, w.conn); err != nil {
+	if _, err := w.connector.Store.ID.ListCatalogLockHolders(ctx, w.conn); err != nil {
 		return err
 	}
 	return w.terminateBackends(ctx, nil)

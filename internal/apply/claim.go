@@ -55,9 +55,9 @@ func (e tableClaimer) findOwnTable(change *schema.TableChange) (*ddl.Table, erro
 func (e tableClaimer) isClaimable(change *schema.TableChange, table *ddl.Table, needsEmptyTable bool) (bool, error) {
 	// The copy would first advise adding the missing columns to the local table.
 	if needsEmptyTable || e.header.Kind == entry.Copy && !e.isHandedOver(table.Name) && !table.HasAllColumns(change.After.Table) {
-		located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
+		located, err := target.Locate(e.SessionContext, e.Store.Conn, table.Name)
 		if err == nil {
-			err = e.requireReplaceable(located)
+			err = e.RequireReplaceable(located)
 		}
 		if err != nil {
 			return false, err
@@ -82,13 +82,13 @@ func (e tableClaimer) isClaimable(change *schema.TableChange, table *ddl.Table, 
 // claimMember takes a partition whose rows have arrived through an ancestor so far. A copy may replace them if it
 // may replace the ancestor's, even once the partition is detached.
 func (e tableClaimer) claimMember(table *ddl.Table, publisherOID pg.OID) error {
-	located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
+	located, err := target.Locate(e.SessionContext, e.Store.Conn, table.Name)
 	if err != nil {
 		return err
 	}
-	guard, err := e.findGuard(located, true)
+	guard, err := e.FindGuard(located, true)
 	if guard == nil && err == nil {
-		err = e.store.AddTables(e.sessionContext, table.Name)
+		err = e.Store.AddTables(e.SessionContext, table.Name)
 	}
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func (e tableClaimer) claimMember(table *ddl.Table, publisherOID pg.OID) error {
 func (e tableClaimer) findClaimRefusal(change *schema.TableChange, table *ddl.Table) (*failure.Error, error) {
 	refuse := func(cause string) *failure.Error {
 		if change.Parent == nil {
-			cause += "; `pgfanout resync " + e.subscriptionName + " --table` hands it to the subscription"
+			cause += "; `pgfanout resync " + e.SubscriptionName + " --table` hands it to the subscription"
 		}
 		return newOccupiedNameError("TABLE", table.Name, cause)
 	}
@@ -124,7 +124,7 @@ func (e tableClaimer) findClaimRefusal(change *schema.TableChange, table *ddl.Ta
 	if hasDescriptor && (localCount > sharedCount || localCount > 0 && missingCount >= sharedCount && e.mode != config.SchemaChangesNone) {
 		return refuse("which has other columns"), nil
 	}
-	if isTrusted, err := e.store.IsOwnerTrusted(e.sessionContext, table.OID); isTrusted || err != nil {
+	if isTrusted, err := e.Store.IsOwnerTrusted(e.SessionContext, table.OID); isTrusted || err != nil {
 		return nil, err
 	}
 	return refuse("whose owner has no replicated table, and has granted nothing to the applier's role"), nil
@@ -137,7 +137,7 @@ func (e tableClaimer) isInLocalHierarchy(table *ddl.Table) (hasRows bool, err er
 	if count := len(table.Ancestors); count > 0 {
 		rootSQL, rootOID = table.Ancestors[count-1], table.AncestorOIDs[count-1]
 	}
-	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, rootOID)
+	ownerships, err := e.Store.ReadOwnerships(e.SessionContext, store.ClassRelation, rootOID)
 	if err != nil || ownerships[rootOID].IsOwned() {
 		return false, err
 	}
@@ -145,9 +145,9 @@ func (e tableClaimer) isInLocalHierarchy(table *ddl.Table) (hasRows bool, err er
 		return false, err
 	}
 	// The applier's role may have privileges on the leaves alone.
-	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT has_table_privilege($1::oid, 'SELECT')", rootOID).Scan(&hasRows)
+	err = e.Store.Conn.QueryRow(e.SessionContext, "SELECT has_table_privilege($1::oid, 'SELECT')", rootOID).Scan(&hasRows)
 	if hasRows {
-		err = e.store.Conn.QueryRow(e.sessionContext, "SELECT pgfanout.has_matching_rows($1::oid, $2)", rootOID, "SELECT FROM "+rootSQL).Scan(&hasRows)
+		err = e.Store.Conn.QueryRow(e.SessionContext, "SELECT pgfanout.has_matching_rows($1::oid, $2)", rootOID, "SELECT FROM "+rootSQL).Scan(&hasRows)
 	}
 	return hasRows, err
 }
@@ -169,16 +169,16 @@ func (e tableClaimer) recordOwnership(table *ddl.Table, state store.ObjectState,
 		return e.retireTable(table, publisherOID)
 	}
 	table.Ownership = store.Ownership{State: state, PublisherOID: publisherOID}
-	return e.store.RecordOwnership(e.sessionContext, store.ClassRelation, table.OID, table.Ownership)
+	return e.Store.RecordOwnership(e.SessionContext, store.ClassRelation, table.OID, table.Ownership)
 }
 
 // findTableGuard returns nil if the stream may replace all rows that it has written to a fully published table.
 func (e tableClaimer) findTableGuard(table *ddl.Table) (*copier.Guard, error) {
-	located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
+	located, err := target.Locate(e.SessionContext, e.Store.Conn, table.Name)
 	if err != nil {
 		return nil, err
 	}
-	guard, err := e.findGuard(located, true)
+	guard, err := e.FindGuard(located, true)
 	if guard == nil || guard.Failure.Code == failure.CodeForeignRows {
 		return nil, err
 	}
@@ -210,7 +210,7 @@ func (e tableClaimer) readOwnerships(descendants map[schema.TableName]ddl.Descen
 	for _, descendant := range descendants {
 		oids = append(oids, descendant.OID)
 	}
-	return e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
+	return e.Store.ReadOwnerships(e.SessionContext, store.ClassRelation, oids...)
 }
 
 func (e tableClaimer) hasOwnedDescendant(table pg.OID) (bool, error) {
@@ -248,7 +248,7 @@ func (e tableClaimer) isMember(table *ddl.Table) (bool, error) {
 	if !table.IsPartition {
 		return false, nil
 	}
-	records, err := e.store.ReadTableRecords(e.sessionContext, table.AncestorOIDs...)
+	records, err := e.Store.ReadTableRecords(e.SessionContext, table.AncestorOIDs...)
 	return slices.ContainsFunc(table.AncestorOIDs, func(oid pg.OID) bool { return records[oid].IsReplicated }), err
 }
 

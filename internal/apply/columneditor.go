@@ -29,7 +29,7 @@ func (e columnEditor) nameColumns(change *schema.TableChange, changed *changedTa
 		return err
 	}
 	err = e.runOptional(func(g *ddl.Generator) {
-		g.Catalog.StoreID = e.store.ID
+		g.Catalog.StoreID = e.Store.ID
 		changed.needsIdentity = g.SuspendIdentity(change) || changed.needsIdentity
 		changed.members = append(changed.members, g.SuspendMemberIdentities(change, schema.RowsKept)...)
 		g.RetireColumns(change)
@@ -138,7 +138,7 @@ func (e *ddlRunner) readColumnHistories(catalog *ddl.Catalog) error {
 	for _, table := range catalog.Tables {
 		oids = append(append(oids, table.OID), table.AncestorOIDs...)
 	}
-	histories, err := e.store.ReadColumnHistories(e.sessionContext, oids)
+	histories, err := e.Store.ReadColumnHistories(e.SessionContext, oids)
 	for _, table := range catalog.Tables {
 		table.HasUnverifiedRecords = histories[store.ColumnID{Table: table.OID}].HasMarker(store.MarkerUnverified)
 		table.HasAdoptedRecords = histories[store.ColumnID{Table: table.OID}].HasMarker(store.MarkerAdopted)
@@ -164,15 +164,15 @@ func (e columnEditor) recordNewColumns(change *schema.TableChange, previous *ddl
 	if err == nil && table.GetLastColumnNumber() > previous.GetLastColumnNumber() {
 		// The new columns of a partition are the last ones of its root.
 		last := table.Columns[len(table.Columns)-1]
-		err = e.store.AddCreatedColumns(e.sessionContext, last.OwnerOID, last.OwnerNumber-(last.Number-previous.GetLastColumnNumber()), last.OwnerNumber)
+		err = e.Store.AddCreatedColumns(e.SessionContext, last.OwnerOID, last.OwnerNumber-(last.Number-previous.GetLastColumnNumber()), last.OwnerNumber)
 	}
 	if err == nil && table != nil {
 		if enums := e.catalog.ListSourceEnums(change); len(enums) > 0 {
-			err = e.store.RecordSourceEnums(e.sessionContext, table.OID, enums)
+			err = e.Store.RecordSourceEnums(e.SessionContext, table.OID, enums)
 		}
 	}
 	if err == nil && table != nil {
-		err = e.store.AddColumnNames(e.sessionContext, table.OID)
+		err = e.Store.AddColumnNames(e.SessionContext, table.OID)
 	}
 	if err != nil || change.Rows == schema.RowsCopied && change.Before == nil {
 		return err
@@ -184,7 +184,7 @@ func (e columnEditor) recordNewColumns(change *schema.TableChange, previous *ddl
 		newColumns = e.catalog.ListColumnsWithNewTypes(change)
 	}
 	for _, column := range newColumns {
-		if err = e.store.AddCreatedColumns(e.sessionContext, column.OwnerOID, column.OwnerNumber-1, column.OwnerNumber); err != nil {
+		if err = e.Store.AddCreatedColumns(e.SessionContext, column.OwnerOID, column.OwnerNumber-1, column.OwnerNumber); err != nil {
 			return err
 		}
 	}
@@ -201,12 +201,12 @@ func (e columnEditor) recordNewColumns(change *schema.TableChange, previous *ddl
 		}
 	}
 	if change.Before == nil {
-		err = e.store.AddTables(e.sessionContext, table.Name)
+		err = e.Store.AddTables(e.SessionContext, table.Name)
 	}
 	if err != nil || len(numbers) == 0 {
 		return err
 	}
-	return e.executeSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers))
+	return e.executeSQL(e.Store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers))
 }
 
 // recordReplacedColumn records the retirement of the former counterpart of after, which repair SQL only renames. Once

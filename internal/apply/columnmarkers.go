@@ -51,5 +51,5 @@ func (e columnEditor) requireNoRepeatedRename(change *schema.TableChange, table 
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed it, %s, and these objects read it: %s; "+
 		"undo the renames that the subscription has yet to apply, and then run: %s; %s",
-		cause, strings.Join(readers, ", "), e.store.ID.GetColumnResetSQL(table.OID), strings.Join(removals, "; ")).WithTable(table.Name).WithColumn(name)
+		cause, strings.Join(readers, ", "), e.Store.ID.GetColumnResetSQL(table.OID), strings.Join(removals, "; ")).WithTable(table.Name).WithColumn(name)
 }

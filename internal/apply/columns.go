@@ -15,14 +15,14 @@ func (w *entryWriter) getColumnNumbersSQL(table *target.Table) string {
 	for index, column := range table.Source.Columns {
 		numbers[column.Number] = table.Columns[index].Number
 	}
-	return w.store.ID.GetColumnNumbersSQL(table.OID, table.Source.OID, numbers)
+	return w.Store.ID.GetColumnNumbersSQL(table.OID, table.Source.OID, numbers)
 }
 
 // checkColumnNumbers refuses a column that has taken the name of the one with the replicated values,
 // and records the columns that are new.
 func (w *entryWriter) checkColumnNumbers(table *target.Table) error {
 	source := table.Source
-	record, err := w.readTableRecord(table)
+	record, err := w.ReadTableRecord(table)
 	if err != nil {
 		return err
 	}
@@ -37,25 +37,25 @@ func (w *entryWriter) checkColumnNumbers(table *target.Table) error {
 		if !isRecorded || w.locked[source.Name] != nil {
 			continue
 		}
-		if hasRows, err := w.hasRows(table); err != nil {
+		if hasRows, err := w.HasRows(table); err != nil {
 			return err
 		} else if hasRows {
-			err = w.tables.runWithTimeout(func(ctx context.Context) error {
-				return w.tables.store.MarkColumnReplaced(ctx, table.OID, source.OID, column.Number)
+			err = w.tables.RunWithTimeout(func(ctx context.Context) error {
+				return w.tables.Store.MarkColumnReplaced(ctx, table.OID, source.OID, column.Number)
 			})
 			if err != nil {
 				return err
 			}
 			return failure.New(failure.CodeReplacedColumn, "it was replaced on the subscriber, so existing rows may lack its values").
-				WithTable(source.Name).WithColumn(column.Name).WithRepairSQL(w.store.ID.GetColumnResetSQL(table.OID))
+				WithTable(source.Name).WithColumn(column.Name).WithRepairSQL(w.Store.ID.GetColumnResetSQL(table.OID))
 		}
 	}
 	switch {
 	case !hasChanged:
 	case w.header.Kind == entry.Prepare:
 		// A prepared transaction would keep the rows locked.
-		err = w.runWithTimeout(func(ctx context.Context) error {
-			_, err := w.store.Conn.Exec(ctx, w.getColumnNumbersSQL(table))
+		err = w.RunWithTimeout(func(ctx context.Context) error {
+			_, err := w.Store.Conn.Exec(ctx, w.getColumnNumbersSQL(table))
 			return err
 		})
 	default:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
@@ -24,14 +25,14 @@ const (
 // indexBuilder runs the statements of pgfanout.pending_statements beside the stream. They wait for the prepared
 // transactions on their tables, whose verdicts only the stream delivers.
 type indexBuilder struct {
-	connector  *connector
+	connector  *connection.Connector
 	logger     *slog.Logger
 	retryDelay time.Duration
 }
 
 func (b *indexBuilder) runStatements() error {
-	ctx := b.connector.ctx
-	conn, err := b.connector.joinSession("SET lock_timeout = 0")
+	ctx := b.connector.Ctx
+	conn, err := b.connector.JoinSession("SET lock_timeout = 0")
 	if err != nil {
 		return err
 	}
@@ -45,7 +46,7 @@ func (b *indexBuilder) runStatements() error {
 }
 
 func (b *indexBuilder) runNextStatement(ctx context.Context, conn *pgx.Conn) error {
-	pending, err := b.connector.store.ID.LockPendingStatement(ctx, conn)
+	pending, err := b.connector.Store.ID.LockPendingStatement(ctx, conn)
 	if err != nil {
 		return err
 	}
@@ -68,13 +69,13 @@ func (b *indexBuilder) runStatement(ctx context.Context, conn *pgx.Conn, pending
 	}
 	// A rollback for a conflict, a lack of resources and an I/O error can pass.
 	if state := sqlconn.GetErrorCode(err); state != "" && slices.Contains([]string{"40", "53", "58"}, state[:2]) {
-		b.logger.Warn("a schema change failed and will be repeated", "statement", sessionerror.ToUTF8(b.connector.encoding, pending.SQL), "cause", sessionerror.ToUTF8(b.connector.encoding, sessionerror.DescribeCause(err)))
+		b.logger.Warn("a schema change failed and will be repeated", "statement", sessionerror.ToUTF8(b.connector.Encoding, pending.SQL), "cause", sessionerror.ToUTF8(b.connector.Encoding, sessionerror.DescribeCause(err)))
 		b.retryDelay = min(max(2*b.retryDelay, pendingStatementInterval), maxStatementRetryDelay)
 		return nil
 	}
 	b.retryDelay = 0
 	if err != nil {
-		b.logger.Warn("omitted a schema change", "statement", sessionerror.ToUTF8(b.connector.encoding, pending.SQL), "cause", sessionerror.ToUTF8(b.connector.encoding, sessionerror.DescribeCause(err)))
+		b.logger.Warn("omitted a schema change", "statement", sessionerror.ToUTF8(b.connector.Encoding, pending.SQL), "cause", sessionerror.ToUTF8(b.connector.Encoding, sessionerror.DescribeCause(err)))
 	}
 	_, err = store.DeletePendingStatement(ctx, conn, pending)
 	return err

@@ -57,7 +57,7 @@ func (e columnEditor) dropReplacedConstraints(constraints []ddl.ConvertedConstra
 		if err := e.readCatalog(); err != nil {
 			return err
 		}
-		isReplaced, err := e.catalog.IsReplaced(e.sessionContext, e.store.Conn, constraint)
+		isReplaced, err := e.catalog.IsReplaced(e.SessionContext, e.Store.Conn, constraint)
 		if isReplaced && err == nil {
 			err = e.runOptional(func(g *ddl.Generator) { g.DropReplacedConstraint(constraint) })
 		}
@@ -129,7 +129,7 @@ func (e columnEditor) convertColumn(change *schema.TableChange, table *ddl.Table
 	var ownerRepair string
 	hasRows, err := e.hasRowsIn(column.OwnerOID, column.Owner)
 	if err == nil {
-		err = e.store.Conn.QueryRow(e.sessionContext, ownerRepairSQL, column.OwnerOID).Scan(&ownerRepair)
+		err = e.Store.Conn.QueryRow(e.SessionContext, ownerRepairSQL, column.OwnerOID).Scan(&ownerRepair)
 	}
 	// The other tables of an inheritance tree need not be copied together with this one.
 	isInheritanceMember := !table.IsPartition && table.PartitionStrategy == 0 && (table.HasChildren || len(table.Ancestors) > 0)
@@ -173,7 +173,7 @@ func (e *ddlRunner) requireReplacedRows(root pg.OID) error {
 			names = append(names, change.After.Table.Name.Quote())
 		}
 	}
-	rows, _ := e.store.Conn.Query(e.sessionContext, unreplacedTablesSQL, root, names) // CollectRows returns the error
+	rows, _ := e.Store.Conn.Query(e.SessionContext, unreplacedTablesSQL, root, names) // CollectRows returns the error
 	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
 		OID  pg.OID
 		Name string

@@ -21,8 +21,8 @@ import (
 // A query of a table, and DDL that validates or converts its rows, evaluate expressions of its owner. They run as that role.
 
 func (e *ddlRunner) readTableName(table pg.OID) (name schema.TableName, err error) {
-	err = sqlconn.RunInTransaction(e.sessionContext, e.store.Conn, "", func() error {
-		return e.store.Conn.QueryRow(e.sessionContext, "SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text FROM pg_class WHERE oid = $1", table).
+	err = sqlconn.RunInTransaction(e.SessionContext, e.Store.Conn, "", func() error {
+		return e.Store.Conn.QueryRow(e.SessionContext, "SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text FROM pg_class WHERE oid = $1", table).
 			Scan(&name.Namespace, &name.Name)
 	})
 	return name, err
@@ -33,7 +33,7 @@ func (e *ddlRunner) loadOwner(table pg.OID) (*target.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return target.LoadOwner(e.sessionContext, e.store.Conn, name)
+	return target.LoadOwner(e.SessionContext, e.Store.Conn, name)
 }
 
 func (e *ddlRunner) loadOwnerForDDL(table pg.OID) (*target.Table, error) {
@@ -41,7 +41,7 @@ func (e *ddlRunner) loadOwnerForDDL(table pg.OID) (*target.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return target.LoadOwnerForDDL(e.sessionContext, e.store.Conn, name)
+	return target.LoadOwnerForDDL(e.SessionContext, e.Store.Conn, name)
 }
 
 // loadOwnerForTypes returns nil unless a less privileged role controls code of statement.NewTypes.
@@ -53,14 +53,14 @@ func (e *ddlRunner) loadOwnerForTypes(statement ddl.Statement) (*target.Table, e
 	if err != nil {
 		return nil, err
 	}
-	return target.LoadOwnerForTypes(e.sessionContext, e.store.Conn, statement.AlteredTable, name, statement.NewTypes)
+	return target.LoadOwnerForTypes(e.SessionContext, e.Store.Conn, statement.AlteredTable, name, statement.NewTypes)
 }
 
 // executeScan is ddl.Execute as the owner of statement.ScannedTable. If neither the table nor a new type calls a function and that role lacks a
 // privilege, such as the ownership of a partition, the applier's role runs the statement.
 func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error) {
 	execute := func(sql string, ignoredStates ...string) (error, error) {
-		return ddl.Execute(e.sessionContext, e.store.Conn, ddl.Statement{SQL: sql, IgnoredStates: slices.Concat(statement.IgnoredStates, ignoredStates)})
+		return ddl.Execute(e.SessionContext, e.Store.Conn, ddl.Statement{SQL: sql, IgnoredStates: slices.Concat(statement.IgnoredStates, ignoredStates)})
 	}
 	executeAsApplier := func(sql string) (error, error) {
 		if ignoredErr, err := e.guardUntrustedTypes(statement); ignoredErr != nil || err != nil {
@@ -70,7 +70,7 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 	}
 	if statement.DeparsedTable != 0 && statement.ScannedTable == 0 && typeCastPattern.MatchString(statement.SQL) {
 		var hasUntrustedType bool
-		if err := e.store.Conn.QueryRow(e.sessionContext, namedTypesSQL, statement.DeparsedTable, statement.SQL).Scan(&hasUntrustedType); err != nil {
+		if err := e.Store.Conn.QueryRow(e.SessionContext, namedTypesSQL, statement.DeparsedTable, statement.SQL).Scan(&hasUntrustedType); err != nil {
 			return nil, err
 		} else if hasUntrustedType { // the parser calls the input function of a literal's type
 			statement.ScannedTable, statement.AddsCode = statement.DeparsedTable, true
@@ -117,7 +117,7 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 		return ignoredErr, err
 	}
 	// The lock prevents the owner from adding a call.
-	if _, err = e.store.Conn.Exec(e.sessionContext, "LOCK TABLE "+owner.Source.Name.Quote()+" IN SHARE UPDATE EXCLUSIVE MODE"); err != nil {
+	if _, err = e.Store.Conn.Exec(e.SessionContext, "LOCK TABLE "+owner.Source.Name.Quote()+" IN SHARE UPDATE EXCLUSIVE MODE"); err != nil {
 		return nil, err
 	}
 	if owner, err = e.loadOwnerForDDL(statement.ScannedTable); err != nil {
@@ -146,7 +146,7 @@ func (e *ddlRunner) guardUntrustedTypes(statement ddl.Statement) (ignoredErr, er
 	default:
 		return nil, nil
 	}
-	ignoredErr, err = ddl.Execute(e.sessionContext, e.store.Conn, guard)
+	ignoredErr, err = ddl.Execute(e.SessionContext, e.Store.Conn, guard)
 	if stop, isStop := errors.AsType[*failure.Error](target.ConvertRaisedFailure(cmp.Or(err, ignoredErr))); isStop {
 		return nil, stop
 	}
@@ -169,7 +169,7 @@ const expressionTypesSQL = `SELECT pgfanout.find_untrusted_type(ARRAY(SELECT pgf
 // canParseAgain reports whether createSQL can replace existing constraints or indexes of table. With an untrusted type, only a less privileged owner may run it.
 func (e *ddlRunner) canParseAgain(table pg.OID, createSQL string) (bool, error) {
 	var hasUntrustedType bool
-	if err := e.store.Conn.QueryRow(e.sessionContext, expressionTypesSQL, table, createSQL).Scan(&hasUntrustedType); !hasUntrustedType {
+	if err := e.Store.Conn.QueryRow(e.SessionContext, expressionTypesSQL, table, createSQL).Scan(&hasUntrustedType); !hasUntrustedType {
 		return err == nil, err
 	}
 	owner, err := e.loadOwnerForDDL(table)
@@ -180,7 +180,7 @@ func (e *ddlRunner) canParseAgain(table pg.OID, createSQL string) (bool, error) 
 func (e *ddlRunner) hasRowsIn(table pg.OID, rowsSQL string) (hasRows bool, err error) {
 	owner, err := e.loadOwner(table)
 	if err == nil {
-		err = e.store.Conn.QueryRow(e.sessionContext, "SELECT "+owner.ConfineCondition("EXISTS (SELECT FROM "+rowsSQL+")"), pgx.QueryExecModeDescribeExec).Scan(&hasRows)
+		err = e.Store.Conn.QueryRow(e.SessionContext, "SELECT "+owner.ConfineCondition("EXISTS (SELECT FROM "+rowsSQL+")"), pgx.QueryExecModeDescribeExec).Scan(&hasRows)
 	}
 	return hasRows, err
 }

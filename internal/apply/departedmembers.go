@@ -77,7 +77,7 @@ func (e tableClaimer) recordRetiredMembers(partition *ddl.Table) error {
 	if len(names) == 0 {
 		return err
 	}
-	return e.store.AddTables(e.sessionContext, names...)
+	return e.Store.AddTables(e.SessionContext, names...)
 }
 
 // listReturningMembers returns the subscriber's retired tables of the partitions of a root that enters the slice.
@@ -110,7 +110,7 @@ func (e tableClaimer) requireUnwrittenMembers(change *schema.TableChange, root *
 		if hasRows, err := e.hasLaterRows(member.OID); err != nil {
 			return err
 		} else if hasRows {
-			return copier.NewRetirementGuard(e.store.ID, member.OID, root.Name).Failure
+			return copier.NewRetirementGuard(e.Store.ID, member.OID, root.Name).Failure
 		}
 		if !root.IsReplicated && !root.Ownership.IsOwned() {
 			continue
@@ -127,7 +127,7 @@ func (e tableClaimer) requireUnwrittenMembers(change *schema.TableChange, root *
 
 // canReadTable is false for a partition if the applier's role has privileges on its root alone.
 func (e tableClaimer) canReadTable(table pg.OID) (isReadable bool, err error) {
-	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') AND NOT row_security_active(oid) "+
+	err = e.Store.Conn.QueryRow(e.SessionContext, "SELECT has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') AND NOT row_security_active(oid) "+
 		"FROM pg_class WHERE oid = $1", table).Scan(&isReadable)
 	return isReadable, err
 }
@@ -149,7 +149,7 @@ func (e tableClaimer) inspectRetiredTables(root pg.OID) (oids []pg.OID, isWritte
 	for _, descendant := range descendants {
 		candidates = append(candidates, descendant.OID)
 	}
-	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, candidates...)
+	ownerships, err := e.Store.ReadOwnerships(e.SessionContext, store.ClassRelation, candidates...)
 	for oid, ownership := range ownerships {
 		if ownership.State != store.ObjectRetired {
 			continue

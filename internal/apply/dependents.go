@@ -36,14 +36,14 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 	if err := e.executeSQL("ROLLBACK"); err != nil {
 		return err
 	}
-	dependents, readErr := ddl.ReadDependents(e.sessionContext, e.store.Conn, refused.Subject, sqlconn.GetErrorCode(err))
+	dependents, readErr := ddl.ReadDependents(e.SessionContext, e.Store.Conn, refused.Subject, sqlconn.GetErrorCode(err))
 	if readErr != nil {
 		return readErr
 	}
 	if len(dependents) == 0 { // an operator's attempt would fail in the same way
 		return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; the statement was: %s", sessionerror.DescribeCause(err), refused.SQL)
 	}
-	cause := store.DropCause{Subscription: e.store.ID, Table: cmp.Or(refused.Subject.IndexedTable, refused.Subject.Relation)}
+	cause := store.DropCause{Subscription: e.Store.ID, Table: cmp.Or(refused.Subject.IndexedTable, refused.Subject.Relation)}
 	if e.header.Kind != entry.Copy {
 		cause.LSN = e.header.LSN
 	}
@@ -72,8 +72,8 @@ SELECT EXISTS (SELECT FROM tree JOIN pg_class ON oid = member WHERE member <> AL
 // explainDropRefusal returns a failure for the objects that prevent a DROP TABLE. Its repair SQL drops them too, unless one stores data of its own.
 func (e *ddlRunner) explainDropRefusal(refusal error, refused ddl.Statement) error {
 	var hasDependentData bool
-	if err := e.outerConnection.runWithTimeout(func(ctx context.Context) error {
-		return e.outerConnection.store.Conn.QueryRow(ctx, hasDependentDataSQL, refused.DroppedTables).Scan(&hasDependentData)
+	if err := e.outerConnection.RunWithTimeout(func(ctx context.Context) error {
+		return e.outerConnection.Store.Conn.QueryRow(ctx, hasDependentDataSQL, refused.DroppedTables).Scan(&hasDependentData)
 	}); err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (e *ddlRunner) executeConversion(statement ddl.Statement) error {
 	if refusal == nil || err != nil || sqlconn.HasErrorCode(refusal, statement.IgnoredStates...) {
 		return err
 	}
-	dependents, err := ddl.ReadReplacedDependents(e.sessionContext, e.store, statement.Subject, e.messageChanges)
+	dependents, err := ddl.ReadReplacedDependents(e.SessionContext, e.Store, statement.Subject, e.messageChanges)
 	if len(dependents) == 0 || err != nil {
 		return cmp.Or(err, refusal)
 	}
@@ -143,7 +143,7 @@ func (e dependentEditor) explainLostDependent(dependent ddl.ReplacedDependent, r
 	if err := e.executeSQL("ROLLBACK"); err != nil {
 		return err
 	}
-	committed, err := ddl.ReadDependents(e.sessionContext, e.store.Conn, dependent.Subject, ddl.AnyState)
+	committed, err := ddl.ReadDependents(e.SessionContext, e.Store.Conn, dependent.Subject, ddl.AnyState)
 	if err != nil {
 		return err
 	}
@@ -162,9 +162,9 @@ func (e dependentEditor) finishDependents(changed *changedTable) error {
 	if err := e.restoreSuspended(); err != nil {
 		return err
 	}
-	objects, err := e.store.LockDroppedObjects(e.sessionContext, changed.change.After.Table.Name)
+	objects, err := e.Store.LockDroppedObjects(e.SessionContext, changed.change.After.Table.Name)
 	if err == nil {
-		err = restoreDroppedObjects(e.sessionContext, e.store, objects)
+		err = restoreDroppedObjects(e.SessionContext, e.Store, objects)
 	}
 	if err != nil {
 		return e.addTableToRefusal(err)
@@ -175,7 +175,7 @@ func (e dependentEditor) finishDependents(changed *changedTable) error {
 // requireNoReaders refuses the objects that read a column which the entry has retired.
 func (e dependentEditor) requireNoReaders(changed *changedTable) error {
 	for _, column := range changed.retiredColumns {
-		name, readers, err := e.store.ListColumnReaders(e.sessionContext, column)
+		name, readers, err := e.Store.ListColumnReaders(e.SessionContext, column)
 		if err != nil {
 			return err
 		}

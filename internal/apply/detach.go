@@ -25,7 +25,7 @@ type tableDetacher struct{ *ddlRunner }
 // tryDetach reports false if a foreign key references rows of child. A table that is retired, or is about to be, loses the foreign keys of its
 // parent, with which its outdated rows would restrict other tables.
 func (e tableDetacher) tryDetach(child *ddl.Table) (isDetached bool, err error) {
-	if err = e.recordAttachment(e.store, child); err != nil {
+	if err = e.recordAttachment(e.Store, child); err != nil {
 		return false, err
 	}
 	script := &ddl.Generator{Statements: []ddl.Statement{{SQL: child.GetDetachSQL()}}}
@@ -37,7 +37,7 @@ func (e tableDetacher) tryDetach(child *ddl.Table) (isDetached bool, err error) 
 		g.Statements = []ddl.Statement{{SQL: child.GetDetachSQL(), ScriptSQL: ddl.FormatScript(script.Statements), IgnoredStates: []string{codeForeignKeyViolation}}}
 	})
 	if failure.HasCode(err, failure.CodeSubscriberSchema) { // the repair SQL detaches child after the entry's transaction is rolled back
-		err = cmp.Or(e.recordAttachment(e.outerConnection.store, child), err)
+		err = cmp.Or(e.recordAttachment(e.outerConnection.Store, child), err)
 	}
 	if err != nil || len(e.executedStatements) == executedCount {
 		return false, err
@@ -58,13 +58,13 @@ func (e tableDetacher) recordAttachment(records *store.Store, child *ddl.Table) 
 	if parentOID != 0 && !becomesDefault {
 		return nil
 	}
-	return records.RecordAttachment(e.sessionContext, child.OID, becomesDefault)
+	return records.RecordAttachment(e.SessionContext, child.OID, becomesDefault)
 }
 
 // readTableByOID returns nil for a table that has been dropped.
 func (e tableDetacher) readTableByOID(oid pg.OID) (*ddl.Table, error) {
 	var name schema.TableName
-	err := e.store.Conn.QueryRow(e.sessionContext, "SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text FROM pg_class WHERE oid = $1", oid).
+	err := e.Store.Conn.QueryRow(e.SessionContext, "SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text FROM pg_class WHERE oid = $1", oid).
 		Scan(&name.Namespace, &name.Name)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
@@ -100,7 +100,7 @@ func (e tableDetacher) finishDrop(oid pg.OID) error {
 // isRepeatableRefusal reports whether the subscriber has refused a step without aborting the transaction.
 func (e *ddlRunner) isRepeatableRefusal(err error) bool {
 	const statusInTransaction = 'T'
-	return failure.HasCode(err, failure.CodeSubscriberSchema) && e.store.Conn.PgConn().TxStatus() == statusInTransaction
+	return failure.HasCode(err, failure.CodeSubscriberSchema) && e.Store.Conn.PgConn().TxStatus() == statusInTransaction
 }
 
 // runInAnyOrder repeats the steps that the subscriber refuses, as long as another one succeeds.

@@ -3,6 +3,7 @@ package apply
 import (
 	"log/slog"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/target"
@@ -18,7 +19,7 @@ type Transaction interface {
 	// RunQueries calls run after all earlier changes of the entry. Meanwhile GetConnection returns the connection of the transaction.
 	RunQueries(run func() error) error
 	// GetConnection returns the session's control connection, except within RunQueries. An entryEditor must therefore never store the result.
-	GetConnection() *controlConnection
+	GetConnection() *connection.Control
 	// GetWriter returns nil if the entry has no transaction on the subscriber.
 	GetWriter() *target.Writer
 	// GetTable returns the subscriber's table for a descriptor.

@@ -103,7 +103,7 @@ type detachedMember struct {
 func (e partitionEditor) trackDetachedMember(parent *parentTable, table, member *ddl.Table) error {
 	var hasRows bool
 	var bound string
-	err := e.store.Conn.QueryRow(e.sessionContext, "SELECT pgfanout.has_partition_rows($1::oid, $2::oid, 'true') OR EXISTS (SELECT FROM pgfanout.list_descendants($2::oid) "+
+	err := e.Store.Conn.QueryRow(e.SessionContext, "SELECT pgfanout.has_partition_rows($1::oid, $2::oid, 'true') OR EXISTS (SELECT FROM pgfanout.list_descendants($2::oid) "+
 		"WHERE pgfanout.has_partition_rows($1::oid, member, 'true')), coalesce(pg_get_partition_constraintdef($2::oid), 'true')", table.OID, member.OID).Scan(&hasRows, &bound)
 	if !hasRows {
 		return err
@@ -122,7 +122,7 @@ func (e partitionEditor) trackDetachedMember(parent *parentTable, table, member 
 func (e partitionEditor) requireCopiedMembers() error {
 	for _, member := range e.schema.detachedMembers {
 		var mayHaveLocalRows bool
-		err := e.store.Conn.QueryRow(e.sessionContext, "SELECT pgfanout.may_have_matching_rows($1::oid, $2)", member.parent.OID, member.unmatchedRowsSQL).Scan(&mayHaveLocalRows)
+		err := e.Store.Conn.QueryRow(e.SessionContext, "SELECT pgfanout.may_have_matching_rows($1::oid, $2)", member.parent.OID, member.unmatchedRowsSQL).Scan(&mayHaveLocalRows)
 		if err != nil {
 			return err
 		} else if mayHaveLocalRows {
@@ -147,7 +147,7 @@ func (e partitionEditor) detachRestrictiveMember(member *ddl.Table, removal sche
 		return nil
 	}
 	var isRestrictive bool
-	if err := e.store.Conn.QueryRow(e.sessionContext, isRestrictiveSQL, member.OID).Scan(&isRestrictive); !isRestrictive {
+	if err := e.Store.Conn.QueryRow(e.SessionContext, isRestrictiveSQL, member.OID).Scan(&isRestrictive); !isRestrictive {
 		return err
 	}
 	if hasRows, err := e.hasMatchingRows(member, "true"); hasRows || err != nil {

@@ -32,7 +32,7 @@ func (b *tableBinder) findEnteringTables() error {
 // readEntryLinks returns the inheritance of the slice after the entry. The definitions of a copy are those of its earlier snapshot.
 func (e *entryEditor) readEntryLinks(ctx context.Context) ([]schema.TableChange, error) {
 	return readBaselinePages(ctx, e.relay.getClient(), protocol.TargetsRequest{
-		SlotRequest: protocol.SlotRequest{Subscription: e.tx.GetConnection().subscriptionName}, LSN: e.header.EndLSN, SelectsLinks: true,
+		SlotRequest: protocol.SlotRequest{Subscription: e.tx.GetConnection().SubscriptionName}, LSN: e.header.EndLSN, SelectsLinks: true,
 	})
 }
 
@@ -41,7 +41,7 @@ func (b *tableBinder) followEnteringLinks() error {
 	if len(b.schema.isEntering) == 0 {
 		return nil
 	}
-	targets, err := b.readLinks(b.sessionContext)
+	targets, err := b.readLinks(b.SessionContext)
 	if err == nil {
 		err = b.removeMissedLinks(targets)
 	}
@@ -69,7 +69,7 @@ func (b *tableBinder) removeMissedLinks(targets []schema.TableChange) error {
 			byName[target.After.Table.Name] = &targets[index]
 		}
 	}
-	tables, err := b.store.ListInheritingTables(b.sessionContext, names)
+	tables, err := b.Store.ListInheritingTables(b.SessionContext, names)
 	enteringParents := map[pg.OID]schema.TableName{}
 	for _, table := range tables {
 		if table.HasChildren && b.schema.isEntering[byName[table.TableName].GetTableOID()] {

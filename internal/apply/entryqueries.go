@@ -20,14 +20,14 @@ func (w *entryWriter) RunQueries(run func() error) error {
 	}
 	w.isPartSent = false
 	w.sent = queued
-	w.activity.awaitCount.Add(1)
-	defer w.activity.awaitCount.Add(-1)
-	return w.writer.Conn.RunQueries(w.sessionContext, func(conn *pgx.Conn) error {
-		original := w.controlConnection
-		defer func() { w.controlConnection = original }()
-		w.controlConnection = new(*original)
-		w.store = new(*original.store)
-		w.store.Conn = conn
+	w.Activity.AwaitCount.Add(1)
+	defer w.Activity.AwaitCount.Add(-1)
+	return w.writer.Conn.RunQueries(w.SessionContext, func(conn *pgx.Conn) error {
+		original := w.Control
+		defer func() { w.Control = original }()
+		w.Control = new(*original)
+		w.Store = new(*original.Store)
+		w.Store.Conn = conn
 		return run()
 	})
 }
@@ -35,7 +35,7 @@ func (w *entryWriter) RunQueries(run func() error) error {
 // queryRecords calls run with a connection that sees what the entry has recorded about a table.
 func (w *entryWriter) queryRecords(id schema.TableID, run func(context.Context, *pgx.Conn) error) error {
 	query := func() error {
-		return w.runWithTimeout(func(ctx context.Context) error { return run(ctx, w.store.Conn) })
+		return w.RunWithTimeout(func(ctx context.Context) error { return run(ctx, w.Store.Conn) })
 	}
 	if !w.editor.mayHaveChangedRecords(id) {
 		return query()

@@ -32,7 +32,7 @@ func (w *entryWriter) GetTable(id schema.TableID) (*target.Table, error) {
 			return w.activateTable(descriptor, true)
 		})
 	case w.hasEarlyLocks || w.editor.isInChangedTree(descriptor.source), // another connection could wait for the entry's lock
-		w.isDeparted[descriptor.source.OID] && w.editor.hasChangedTables(): // or lack its change of a shared type
+		w.IsDeparted[descriptor.source.OID] && w.editor.hasChangedTables(): // or lack its change of a shared type
 		err = w.RunQueries(func() error { return w.activateTable(descriptor, true) })
 	case w.hasRunTriggers():
 		err = w.activateUnderLocks(descriptor, "")
@@ -62,7 +62,7 @@ func (w *entryWriter) activateUnderLocks(descriptor *cachedDescriptor, tableName
 		const query = `SELECT EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
 			AND ($1::text = '' OR coalesce(pg_catalog.pg_partition_root(relation)::oid, relation) = ANY (ARRAY(
 				SELECT coalesce(pg_catalog.pg_partition_root(oid)::oid, oid) FROM pg_catalog.pg_class WHERE relname = $1::text::name))))`
-		if err := w.store.Conn.QueryRow(w.sessionContext, query, tableName).Scan(&hasLock); !hasLock {
+		if err := w.Store.Conn.QueryRow(w.SessionContext, query, tableName).Scan(&hasLock); !hasLock {
 			return err
 		}
 		w.tables.provisionalSources = append(w.tables.provisionalSources, descriptor.source)
@@ -96,9 +96,9 @@ func (w *entryWriter) loadModel(source *schema.Table, isUncommitted bool) (model
 	if locked := w.locked[source.Name]; locked != nil && !isUncommitted {
 		return locked.MapDescriptor(source)
 	}
-	err = w.runWithTimeout(func(ctx context.Context) error {
+	err = w.RunWithTimeout(func(ctx context.Context) error {
 		if source, err = w.editor.resolveRetiredName(ctx, source); err == nil {
-			model, err = target.Load(ctx, w.store.Conn, source)
+			model, err = target.Load(ctx, w.Store.Conn, source)
 		}
 		return err
 	})
@@ -107,16 +107,16 @@ func (w *entryWriter) loadModel(source *schema.Table, isUncommitted bool) (model
 
 // recordTable refuses a table that is not the subscription's, and records its columns.
 func (w *entryWriter) recordTable(table *target.Table) error {
-	if err := w.requireOriginalTable(table); err != nil {
+	if err := w.RequireOriginalTable(table); err != nil {
 		return err
 	}
 	if err := w.editor.requireNoOverlap(table.Source.Name); err != nil {
 		return err
 	}
-	if err := w.requireReplaceable(table); err != nil {
+	if err := w.RequireReplaceable(table); err != nil {
 		return err
 	}
-	if err := w.runWithTimeout(func(ctx context.Context) error { return w.store.AddTables(ctx, table.Source.Name) }); err != nil {
+	if err := w.RunWithTimeout(func(ctx context.Context) error { return w.Store.AddTables(ctx, table.Source.Name) }); err != nil {
 		return err
 	}
 	return w.checkColumnNumbers(table)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
@@ -21,8 +22,8 @@ const (
 // executor gives a schedule.Scheduler its events, and passes its runs to the workers. The goroutine that reads
 // the stream calls its methods, and the workers call completeRun.
 type executor struct {
-	group     *taskGroup
-	connector *connector
+	group     *connection.TaskGroup
+	connector *connection.Connector
 	// publishBatch is called for each complete batch, in commit order, while mutex is held.
 	publishBatch func(*order.Batch)
 
@@ -34,7 +35,7 @@ type executor struct {
 	waitEnded     chan struct{}
 }
 
-func newExecutor(group *taskGroup, connector *connector, limits schedule.Limits, completedSequence int64, publishBatch func(*order.Batch)) *executor {
+func newExecutor(group *connection.TaskGroup, connector *connection.Connector, limits schedule.Limits, completedSequence int64, publishBatch func(*order.Batch)) *executor {
 	scheduler := schedule.New(limits, completedSequence)
 	return &executor{group: group, connector: connector, publishBatch: publishBatch, scheduler: scheduler, workers: make([]*worker, limits.MaxWorkerCount)}
 }
@@ -62,7 +63,7 @@ func (e *executor) callScheduler(call func(*schedule.Scheduler)) {
 		e.workers[run.Worker].runs <- run
 	}
 	for _, payload := range actions.Completed {
-		e.connector.activity.awaitCount.Add(-1)
+		e.connector.Activity.AwaitCount.Add(-1)
 		e.publishBatch(payload.(*batchTransaction).Batch)
 	}
 	if e.waitCondition != nil && e.waitCondition(e.scheduler) {
@@ -75,34 +76,34 @@ func (e *executor) startWorker(id schedule.WorkerID) {
 	if e.workers[id] != nil {
 		return
 	}
-	e.workers[id] = startWorker(e.group, e.connector.store.ID, func() (*target.Writer, error) { return e.connectWorker(id) }, e.completeRun)
+	e.workers[id] = startWorker(e.group, e.connector.Store.ID, func() (*target.Writer, error) { return e.connectWorker(id) }, e.completeRun)
 }
 
 // connectWorker retries while the subscriber refuses the connection, unless no session can run without it.
 func (e *executor) connectWorker(id schedule.WorkerID) (*target.Writer, error) {
 	for interval := minReconnectInterval; ; interval = min(2*interval, maxReconnectInterval) {
-		writer, err := e.connector.openWriter()
+		writer, err := e.connector.OpenWriter()
 		if err == nil {
 			e.callScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetWorkerState(id, schedule.WorkerOpen) })
 		}
 		isPoolExhausted := failure.HasCode(err, failure.CodeConnectionPool)
-		if id == 0 || !isPoolExhausted && !isConnectionRefused(err) {
+		if id == 0 || !isPoolExhausted && !connection.IsConnectionRefused(err) {
 			return writer, err
 		}
 		e.callScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetWorkerState(id, schedule.WorkerRefused) })
 		if isPoolExhausted {
 			// A retry would occupy the pool's last connection, which commands need, until its timeout.
-			<-e.group.ctx.Done()
-			return nil, context.Cause(e.group.ctx)
+			<-e.group.Ctx.Done()
+			return nil, context.Cause(e.group.Ctx)
 		}
-		if err := task.Sleep(e.group.ctx, interval); err != nil {
+		if err := task.Sleep(e.group.Ctx, interval); err != nil {
 			return nil, err
 		}
 	}
 }
 
 func (e *executor) completeRun(id schedule.WorkerID) {
-	e.connector.activity.responseCount.Add(1)
+	e.connector.Activity.ResponseCount.Add(1)
 	e.callScheduler(func(scheduler *schedule.Scheduler) { scheduler.CompleteRun(id, readClock()) })
 }
 
@@ -113,7 +114,7 @@ func (e *executor) waitUntil(condition func(*schedule.Scheduler) bool) error {
 		e.waitCondition = condition
 		e.waitEnded = waitEnded
 	})
-	return e.group.waitUntilClosed(waitEnded)
+	return e.group.WaitUntilClosed(waitEnded)
 }
 
 // acquireIdleWriter returns the connection of the first worker, whose caches are the warmest. The scheduler must be
@@ -123,8 +124,8 @@ func (e *executor) acquireIdleWriter() (*target.Writer, error) {
 	select {
 	case writer := <-e.workers[0].idleWriter:
 		return writer, nil
-	case <-e.group.ctx.Done():
-		return nil, context.Cause(e.group.ctx)
+	case <-e.group.Ctx.Done():
+		return nil, context.Cause(e.group.Ctx)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
@@ -103,7 +104,7 @@ func (t *subscriberTimeline) isStandbyOf(ctx context.Context, primary *pgx.Conn,
 			err = primary.QueryRow(ctx, "SELECT $1::text::pg_lsn >= $2::text::pg_lsn, $1::text::pg_lsn > pg_catalog.pg_current_wal_flush_lsn()",
 				receivedLSN, startLSN).Scan(&hasStart, &hasOtherWAL)
 		}
-		if err != nil || hasStart || task.Sleep(standbyContext, minReconnectDelay) != nil {
+		if err != nil || hasStart || task.Sleep(standbyContext, connection.MinReconnectDelay) != nil {
 			return err == nil && hasStart && !hasOtherWAL
 		}
 	}
@@ -126,7 +127,7 @@ func PinPrimary(ctx context.Context, cfg *config.Config, subscription *config.Su
 	if len(hosts) < 2 {
 		return err
 	}
-	conn, err := connectSubscriber(ctx, subscription)
+	conn, err := connection.ConnectSubscriber(ctx, subscription)
 	if err != nil {
 		return err
 	}
@@ -237,7 +238,7 @@ func (t *subscriberTimeline) watchPromotions(ctx context.Context, progress *stat
 		if stored.Supersedes(t.latest) {
 			return order.NewRestart("a relay reports another primary of the subscriber")
 		}
-		conn, err := connectSubscriber(ctx, t.subscription)
+		conn, err := connection.ConnectSubscriber(ctx, t.subscription)
 		if err == nil {
 			sqlconn.Close(conn)
 			if sqlconn.GetTimeline(conn) > t.latest.Timeline {

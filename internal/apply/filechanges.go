@@ -12,7 +12,7 @@ func (e tableNamer) acceptReleasedNames() error {
 			continue
 		}
 		if table := e.catalog.Tables[change.Before.Table.Name]; table != nil {
-			err = e.store.RecordRelease(e.sessionContext, table.OID)
+			err = e.Store.RecordRelease(e.SessionContext, table.OID)
 		}
 	}
 	return err
@@ -23,5 +23,5 @@ func (e *ddlRunner) recordFileChanges(table pg.OID, run func() error) error {
 	if table == 0 {
 		return run()
 	}
-	return e.store.RecordFileChanges(e.sessionContext, table, run)
+	return e.Store.RecordFileChanges(e.SessionContext, table, run)
 }

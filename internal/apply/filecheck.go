@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
@@ -125,7 +126,7 @@ func (c *fileChecker) checkAtRecovery(ctx context.Context, subscriberStore *stor
 	}
 	required := map[schema.TableName]bool{}
 	for _, name := range findings.copiedNames {
-		if name, err = encodeTableName(settings.Encoding, name); err != nil {
+		if name, err = connection.EncodeTableName(settings.Encoding, name); err != nil {
 			return err
 		}
 		required[name] = true

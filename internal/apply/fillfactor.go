@@ -67,7 +67,7 @@ func newFillfactorAdjuster(id store.ID, logger *slog.Logger) *fillfactorAdjuster
 	return &fillfactorAdjuster{id: id, logger: logger, samples: map[pg.OID]*updateSample{}, restoreTime: time.Now().Add(fillfactorRestoreDelay)}
 }
 
-// cancelRestoreDelay makes the next adjustTables without isPruningBlocked restore all fillfactors.
+// cancelRestoreDelay makes the next adjustTables without IsPruningBlocked restore all fillfactors.
 func (a *fillfactorAdjuster) cancelRestoreDelay() {
 	if !a.restoreTime.IsZero() {
 		a.restoreTime = time.Now()

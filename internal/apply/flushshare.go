@@ -7,10 +7,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/schedule"
 )
 
-// flushShareWeight is the weight of one sample. At one sample for each confirmInterval, the average covers about 4 s.
+// flushShareWeight is the weight of one sample. At one sample for each connection.ConfirmInterval, the average covers about 4 s.
 const flushShareWeight = 0.05
 
 // isFlushingVerdictSQL also counts the wait for a synchronous standby. PostgreSQL 17 changed the case of the events.
@@ -27,10 +28,10 @@ func (f *flushShare) getShare() float64 {
 }
 
 // addSample runs no query unless batches are queued.
-func (f *flushShare) addSample(ctx context.Context, conn *pgx.Conn, activity *activity) (err error) {
+func (f *flushShare) addSample(ctx context.Context, conn *pgx.Conn, activity *connection.Activity) (err error) {
 	isFlushing := false
-	if activity.awaitCount.Load() >= schedule.MaxBatchCount/2 {
-		err = conn.QueryRow(ctx, isFlushingVerdictSQL, activity.listWriterPIDs()).Scan(&isFlushing)
+	if activity.AwaitCount.Load() >= schedule.MaxBatchCount/2 {
+		err = conn.QueryRow(ctx, isFlushingVerdictSQL, activity.ListWriterPIDs()).Scan(&isFlushing)
 	}
 	share := (1 - flushShareWeight) * math.Float64frombits(f.bits.Load())
 	if isFlushing {

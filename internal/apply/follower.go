@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/sequences"
 	"pgfanout/internal/base/sqlconn"
@@ -24,7 +25,7 @@ const (
 // follower copies from the publisher what is not in the stream: the values of sequences, and the origins
 // by which package cycle detects a cycle. Its connection also serves the fillfactorAdjuster.
 type follower struct {
-	*connector
+	*connection.Connector
 	relay       *relayClient
 	conn        *pgx.Conn
 	failures    *task.FailureLog
@@ -33,21 +34,21 @@ type follower struct {
 }
 
 // openFollower fails if the subscription is known to close a cycle.
-func openFollower(c *connector, relay *relayClient, cycles *cycle.Detector, fillfactors *fillfactorAdjuster, isCopying bool) (*follower, error) {
+func openFollower(c *connection.Connector, relay *relayClient, cycles *cycle.Detector, fillfactors *fillfactorAdjuster, isCopying bool) (*follower, error) {
 	utf8Connector := *c
-	utf8Connector.encoding = "UTF8"
-	conn, err := utf8Connector.joinSession("SET lock_timeout = '100ms'; SET synchronous_commit = local")
+	utf8Connector.Encoding = "UTF8"
+	conn, err := utf8Connector.JoinSession("SET lock_timeout = '100ms'; SET synchronous_commit = local")
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{connector: c, relay: relay, conn: conn, cycles: cycles, failures: task.NewFailureLog(fillfactors.logger, "maintain the sequences and fillfactors")}
+	f := &follower{Connector: c, relay: relay, conn: conn, cycles: cycles, failures: task.NewFailureLog(fillfactors.logger, "maintain the sequences and fillfactors")}
 	f.fillfactors = fillfactors
 	if err := f.checkCycle(); err != nil {
 		sqlconn.Close(conn)
 		return nil, err
 	}
 	// A session that stops or copies can end before the first interval of followPublisher.
-	if isCopying || !c.activity.isPruningBlocked.Load() {
+	if isCopying || !c.Activity.IsPruningBlocked.Load() {
 		f.failures.Record(f.adjustFillfactors(isCopying))
 	}
 	return f, nil
@@ -56,12 +57,12 @@ func openFollower(c *connector, relay *relayClient, cycles *cycle.Detector, fill
 func (f *follower) followPublisher(isCopying func() bool) error {
 	defer sqlconn.Close(f.conn)
 	var previousDuration time.Duration
-	for interval := minFollowInterval; task.Sleep(f.ctx, interval) == nil; {
+	for interval := minFollowInterval; task.Sleep(f.Ctx, interval) == nil; {
 		start := time.Now()
 		if err := f.checkCycle(); err != nil {
 			return err
 		}
-		if err := errors.Join(f.adjustFillfactors(isCopying()), f.advanceSequences()); f.ctx.Err() == nil {
+		if err := errors.Join(f.adjustFillfactors(isCopying()), f.advanceSequences()); f.Ctx.Err() == nil {
 			f.failures.Record(err)
 		}
 		// A single long round has awaited the relay or a server; many tables make every round long.
@@ -73,14 +74,14 @@ func (f *follower) followPublisher(isCopying func() bool) error {
 }
 
 func (f *follower) checkCycle() error {
-	ctx, cancel := context.WithTimeout(f.ctx, controlTimeout)
+	ctx, cancel := context.WithTimeout(f.Ctx, connection.ControlTimeout)
 	defer cancel()
 	if isPossible, err := cycle.IsPossible(ctx, f.conn); err != nil {
 		return err
 	} else if !isPossible {
 		return f.cycles.SetRoute(cycle.Route{})
 	}
-	tables, err := f.relay.getClient().GetOrigins(ctx, f.subscription.Name)
+	tables, err := f.relay.getClient().GetOrigins(ctx, f.Subscription.Name)
 	if err != nil {
 		return nil //nolint:nilerr // the change log must be applied while the publisher is down, when no row can circulate
 	}
@@ -89,9 +90,9 @@ func (f *follower) checkCycle() error {
 		err = route.RequireAccepted(ctx, f.conn, tables)
 	}
 	if err != nil {
-		return errors.Join(err, f.store.ID.RecordOrigins(ctx, f.conn, nil))
+		return errors.Join(err, f.Store.ID.RecordOrigins(ctx, f.conn, nil))
 	}
-	return errors.Join(f.cycles.SetRoute(route), f.store.ID.RecordOrigins(ctx, f.conn, tables))
+	return errors.Join(f.cycles.SetRoute(route), f.Store.ID.RecordOrigins(ctx, f.conn, tables))
 }
 
 // probeCycle returns when the received messages may be applied.
@@ -100,16 +101,16 @@ func (f *follower) probeCycle(messages []byte) error {
 	if err != nil || delay == 0 {
 		return err
 	}
-	return task.Sleep(f.ctx, delay)
+	return task.Sleep(f.Ctx, delay)
 }
 
 func (f *follower) adjustFillfactors(isCopying bool) error {
-	ctx, cancel := context.WithTimeout(f.ctx, controlTimeout)
+	ctx, cancel := context.WithTimeout(f.Ctx, connection.ControlTimeout)
 	defer cancel()
 	if isCopying {
 		f.fillfactors.cancelRestoreDelay() // the copied rows would take ten times their space
 	}
-	mayLower := !isCopying && f.activity.isPruningBlocked.Load() && f.subscription.GetSchemaChanges() != config.SchemaChangesNone
+	mayLower := !isCopying && f.Activity.IsPruningBlocked.Load() && f.Subscription.GetSchemaChanges() != config.SchemaChangesNone
 	if err := f.fillfactors.adjustTables(ctx, f.conn, mayLower, time.Now()); !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		return err
 	}
@@ -117,13 +118,13 @@ func (f *follower) adjustFillfactors(isCopying bool) error {
 }
 
 func (f *follower) advanceSequences() error {
-	ctx, cancel := context.WithTimeout(f.ctx, controlTimeout)
+	ctx, cancel := context.WithTimeout(f.Ctx, connection.ControlTimeout)
 	defer cancel()
-	columns, err := sequences.ListColumns(ctx, f.conn, f.store.ID)
+	columns, err := sequences.ListColumns(ctx, f.conn, f.Store.ID)
 	if len(columns) == 0 {
 		return err
 	}
-	values, err := f.relay.getClient().GetSequences(ctx, f.subscription.Name)
+	values, err := f.relay.getClient().GetSequences(ctx, f.Subscription.Name)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ func (e *ddlRunner) requireWholeHierarchy(rootSQL, retiredColumn string) error {
 			return err
 		}
 	}
-	members, err := e.store.ListWrittenTables(e.sessionContext, rootSQL)
+	members, err := e.Store.ListWrittenTables(e.SessionContext, rootSQL)
 	isDivergent := map[schema.TableName]bool{}
 	for _, other := range e.messageChanges {
 		if len(e.changes) == 1 && ddl.LacksColumnChange(other, e.changes[0]) {
@@ -60,7 +60,7 @@ func (e *ddlRunner) listAffectedTables(change *schema.TableChange, names []schem
 	if columnNames == nil {
 		return names, nil
 	}
-	isReceiver, err := e.listTargets(e.sessionContext, e.header.EndLSN, columnNames...)
+	isReceiver, err := e.listTargets(e.SessionContext, e.header.EndLSN, columnNames...)
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (e tableDetacher) removeInheritance(change *schema.TableChange, child *ddl.
 			continue
 		}
 		var isLinked bool
-		err := e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = $1 AND inhparent = to_regclass($2))",
+		err := e.Store.Conn.QueryRow(e.SessionContext, "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = $1 AND inhparent = to_regclass($2))",
 			child.OID, link.Parent.Quote()).Scan(&isLinked)
 		if isLinked {
 			err = e.runSQL((&ddl.Table{Name: child.Name, Ancestors: []string{link.Parent.Quote()}}).GetDetachSQL())
@@ -88,7 +88,7 @@ func (e partitionEditor) addInheritance(changed *changedTable, link schema.Inher
 		return failure.New(failure.CodeSubscriberSchema, "the subscriber's %s would lack its rows, and is partitioned otherwise than the publisher's; "+
 			"replace that parent with an ordinary table, or remove it from the publications and run `pgfanout resync`", parent.Name).WithTable(name)
 	}
-	if err = e.store.MarkFollowedChild(e.sessionContext, child.OID); err != nil {
+	if err = e.Store.MarkFollowedChild(e.SessionContext, child.OID); err != nil {
 		return err
 	}
 	if err = e.relaxUnpublishedColumns(parent, child); err != nil {

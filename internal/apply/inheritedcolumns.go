@@ -37,7 +37,7 @@ func (e *ddlRunner) adaptToInheritance(statements []ddl.Statement) (adapted []dd
 			replacements, err = e.adaptColumnRemoval(statement)
 			isKept[statement.RemovedColumn.Name] = len(replacements) > 1
 		case statement.InheritedColumn != nil && isKept[statement.InheritedColumn.Column.Name]:
-			replacements[0], err = ddl.MatchChildColumn(e.sessionContext, e.store.Conn, statement)
+			replacements[0], err = ddl.MatchChildColumn(e.SessionContext, e.Store.Conn, statement)
 		case statement.IsConversion:
 			replacements, err = e.adaptConversion(statement)
 		}
@@ -56,7 +56,7 @@ func (e *ddlRunner) adaptToInheritance(statements []ddl.Statement) (adapted []dd
 // publisher has dropped the column from each of them, for a retired one, or has renamed it there in the same message.
 func (e *ddlRunner) adaptRename(statement ddl.Statement) ([]ddl.Statement, error) {
 	rename, isRetired, unchanged := statement.RenamedColumn, statement.RemovedColumn != nil, []ddl.Statement{statement}
-	otherLinks, err := ddl.ReadOtherParentLinks(e.sessionContext, e.store.Conn, rename)
+	otherLinks, err := ddl.ReadOtherParentLinks(e.SessionContext, e.Store.Conn, rename)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (e *ddlRunner) adaptRename(statement ddl.Statement) ([]ddl.Statement, error
 		if links = append(links, link.InheritanceLink); isRepeated {
 			continue
 		}
-		histories, err := e.store.ReadColumnHistories(e.sessionContext, []pg.OID{link.ParentOID})
+		histories, err := e.Store.ReadColumnHistories(e.SessionContext, []pg.OID{link.ParentOID})
 		isDropped := histories[store.ColumnID{Table: link.ParentOID, Number: link.ColumnNumber}].IsDropped
 		isRenamed := slices.ContainsFunc(e.messageChanges, func(change *schema.TableChange) bool {
 			return rename.IsMadeBy(change) && change.After.Table.Name == link.ParentName
@@ -88,9 +88,9 @@ func (e *ddlRunner) adaptRename(statement ddl.Statement) ([]ddl.Statement, error
 }
 
 func (e *ddlRunner) adaptConversion(statement ddl.Statement) (statements []ddl.Statement, err error) {
-	links, err := ddl.ReadInheritanceLinks(e.sessionContext, e.store.Conn, statement.Subject.Relation)
+	links, err := ddl.ReadInheritanceLinks(e.SessionContext, e.Store.Conn, statement.Subject.Relation)
 	if len(links) > 0 {
-		statements, err = ddl.AlignNotNullNames(e.sessionContext, e.store.Conn, statement.Subject, links)
+		statements, err = ddl.AlignNotNullNames(e.SessionContext, e.Store.Conn, statement.Subject, links)
 	}
 	return append(statements, statement), err
 }
@@ -98,7 +98,7 @@ func (e *ddlRunner) adaptConversion(statement ddl.Statement) (statements []ddl.S
 // adaptColumnRemoval excludes the children that keep a column which their parent loses, as after LIKE and INHERIT or DROP COLUMN with ONLY.
 func (e *ddlRunner) adaptColumnRemoval(statement ddl.Statement) ([]ddl.Statement, error) {
 	removal, unchanged := statement.RemovedColumn, []ddl.Statement{statement}
-	links, err := ddl.ReadInheritanceLinks(e.sessionContext, e.store.Conn, removal.OwnerOID)
+	links, err := ddl.ReadInheritanceLinks(e.SessionContext, e.Store.Conn, removal.OwnerOID)
 	if len(links) == 0 {
 		return unchanged, err
 	}
@@ -119,12 +119,12 @@ func (e *ddlRunner) adaptColumnRemoval(statement ddl.Statement) ([]ddl.Statement
 		}
 	}
 	links = slices.DeleteFunc(links, func(link ddl.InheritanceLink) bool { return !keepsColumn[link.ChildOID] || keepsColumn[link.ParentOID] })
-	return ddl.ExcludeChildren(e.sessionContext, e.store.Conn, statement, links)
+	return ddl.ExcludeChildren(e.SessionContext, e.Store.Conn, statement, links)
 }
 
 // readColumnRetention returns, for each table at or below the owner of removal that receives rows, whether the publisher may still have its column.
 func (e *ddlRunner) readColumnRetention(removal *ddl.ColumnRemoval) (map[pg.OID]bool, error) {
-	names, err := e.store.ListWrittenTables(e.sessionContext, removal.OwnerSQL)
+	names, err := e.Store.ListWrittenTables(e.SessionContext, removal.OwnerSQL)
 	keeperNames := names
 	if err == nil && removal.RetiredName != "" {
 		keeperNames, err = e.listRetiredColumnReceivers(removal.OwnerSQL, removal.Name)
@@ -154,17 +154,17 @@ func (e *ddlRunner) listRetiredColumnReceivers(rootSQL, column string) ([]schema
 	if e.getSettings().Generation == 0 { // a resync has no position
 		return e.listColumnReceivers(rootSQL, column)
 	}
-	names, err := e.store.ListTablesWithoutSourceDrop(e.sessionContext, rootSQL, column)
+	names, err := e.Store.ListTablesWithoutSourceDrop(e.SessionContext, rootSQL, column)
 	if len(names) == 0 {
 		return nil, err
 	}
-	isPublished, err := e.listTargets(e.sessionContext, 0, []byte(column))
+	isPublished, err := e.listTargets(e.SessionContext, 0, []byte(column))
 	return slices.DeleteFunc(names, func(name schema.TableName) bool { return !isPublished[name] }), err
 }
 
 // listColumnReceivers omits the tables that a resync gives another column of that name, and so have dropped this one in the skipped range.
 func (e *ddlRunner) listColumnReceivers(rootSQL, column string) ([]schema.TableName, error) {
-	names, err := e.store.ListColumnReceivers(e.sessionContext, rootSQL, column)
+	names, err := e.Store.ListColumnReceivers(e.SessionContext, rootSQL, column)
 	return slices.DeleteFunc(names, func(name schema.TableName) bool {
 		return e.getSettings().Generation == 0 && slices.Contains(e.schema.lackedColumns[name], column)
 	}), err

@@ -18,8 +18,8 @@ func (w *entryWriter) addKeyRemedy(table *target.Table, err error) error {
 		return err
 	}
 	var repairSQL string
-	if readErr := w.tables.runWithTimeout(func(ctx context.Context) (err error) {
-		repairSQL, err = w.tables.store.BuildLocalKeyRemoval(ctx, pg.QuoteIdentifier(raised.SchemaName, raised.ConstraintName))
+	if readErr := w.tables.RunWithTimeout(func(ctx context.Context) (err error) {
+		repairSQL, err = w.tables.Store.BuildLocalKeyRemoval(ctx, pg.QuoteIdentifier(raised.SchemaName, raised.ConstraintName))
 		return err
 	}); readErr != nil || repairSQL == "" {
 		return err

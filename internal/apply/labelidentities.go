@@ -21,7 +21,7 @@ func (e typeEditor) visitEnumChanges(visit func(ddl.EnumChange, store.LabelRecor
 		return err
 	}
 	for _, enum := range e.catalog.ListEnumChanges(e.changes, e.getSettings().Generation == 0) {
-		records, err := e.store.ReadLabelRecords(e.sessionContext, enum.Existing.OID)
+		records, err := e.Store.ReadLabelRecords(e.SessionContext, enum.Existing.OID)
 		if err == nil {
 			err = visit(enum, records)
 		}
@@ -36,7 +36,7 @@ func (e typeEditor) visitEnumChanges(visit func(ddl.EnumChange, store.LabelRecor
 func (e typeEditor) recordLabels() error {
 	return e.visitEnumChanges(func(enum ddl.EnumChange, records store.LabelRecords) error {
 		if labels := enum.ListChangedLabels(records); len(labels) > 0 {
-			return e.store.RecordLabels(e.sessionContext, enum.Existing.OID, labels)
+			return e.Store.RecordLabels(e.SessionContext, enum.Existing.OID, labels)
 		}
 		return nil
 	})
@@ -47,7 +47,7 @@ func (e typeEditor) requireNoStaleLabelReaders() error {
 	return e.visitEnumChanges(func(enum ddl.EnumChange, records store.LabelRecords) error {
 		stale := enum.ListStaleLabels(records, e.mode != config.SchemaChangesNone)
 		for _, label := range stale {
-			if readers, err := e.store.ListLabelReaders(e.sessionContext, enum.Existing.OID, label.Name); err != nil {
+			if readers, err := e.Store.ListLabelReaders(e.SessionContext, enum.Existing.OID, label.Name); err != nil {
 				return err
 			} else if len(readers) > 0 {
 				return e.refuseStaleLabel(enum.Existing, label, stale, strings.Join(readers, ", "))
@@ -93,7 +93,7 @@ func (e typeEditor) followMissedRenames(existing *ddl.Type, stale []ddl.StaleLab
 
 // hasUnrelatedValues reports whether an enum may have replicated values that are not from its counterpart, and that no copy replaces.
 func (e typeEditor) hasUnrelatedValues(existing *ddl.Type) (bool, error) {
-	writers, err := e.store.ListTypeWriters(e.sessionContext, existing.OID)
+	writers, err := e.Store.ListTypeWriters(e.SessionContext, existing.OID)
 	if len(writers) > 0 || err != nil || e.getSettings().Generation == 0 {
 		return len(writers) > 0, err
 	}
@@ -110,6 +110,6 @@ func (e typeEditor) hasColumnOfOtherType(existing *ddl.Type) (bool, error) {
 		}
 		changes = append(copied, changes...)
 	}
-	users, err := e.store.ListTypeUsers(e.sessionContext, existing.OID)
+	users, err := e.Store.ListTypeUsers(e.SessionContext, existing.OID)
 	return slices.ContainsFunc(users, func(user store.TypeUser) bool { return !ddl.HasSourceType(changes, existing, user) }), err
 }

@@ -53,7 +53,7 @@ func (e typeEditor) requireLabelOrder() error {
 	alternative := ""
 	if existing.HasUnknownOrder() {
 		alternative = "; if the subscriber is meant to have an order of its own, run instead: " +
-			e.store.ID.GetSourceTypeSQL(existing.Name, store.SourceType{OID: existing.Ownership.PublisherOID})
+			e.Store.ID.GetSourceTypeSQL(existing.Name, store.SourceType{OID: existing.Ownership.PublisherOID})
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the publisher has added the label %q to type %s, and the subscriber has it in another position, "+
 		"as after a rolled-back ADD VALUE or a missed RENAME VALUE; rename that, which also changes the subscriber's own rows that have it%s", label.Name, existing.Name, alternative).
@@ -65,8 +65,8 @@ func (e typeEditor) requireLabelOrder() error {
 // type, or has locked it by renaming a label.
 func (e typeEditor) commitLabel(label ddl.MissingLabel) error {
 	var addition ddl.Statement
-	err := e.outerConnection.runWithTimeout(func(ctx context.Context) (err error) {
-		addition, err = label.BuildAddition(ctx, e.outerConnection.store.Conn)
+	err := e.outerConnection.RunWithTimeout(func(ctx context.Context) (err error) {
+		addition, err = label.BuildAddition(ctx, e.outerConnection.Store.Conn)
 		return err
 	})
 	statements := []ddl.Statement{addition}
@@ -76,7 +76,7 @@ func (e typeEditor) commitLabel(label ddl.MissingLabel) error {
 		return nil
 	case isUncommitted:
 		generator := &ddl.Generator{Catalog: ddl.NewCatalog()}
-		generator.CreateEnumAhead(e.store.ID, label)
+		generator.CreateEnumAhead(e.Store.ID, label)
 		statements = generator.Statements
 	case err != nil:
 		return err
@@ -100,8 +100,8 @@ func (e typeEditor) commitLabel(label ddl.MissingLabel) error {
 // commitSQL runs statements in a transaction of their own.
 func (e typeEditor) commitSQL(sql string) error {
 	control := e.outerConnection
-	return control.runWithTimeout(func(ctx context.Context) error {
-		_, err := control.store.Conn.Exec(ctx, sql)
+	return control.RunWithTimeout(func(ctx context.Context) error {
+		_, err := control.Store.Conn.Exec(ctx, sql)
 		return err
 	})
 }

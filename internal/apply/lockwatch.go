@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -35,7 +36,7 @@ const waitEventsSQL = `SELECT bool_or((is_locked OR wait_event_type = 'Client' O
 //
 // It ends the session if a wait for another process makes further processes wait; see lockTimeoutPolicy.
 type lockWatcher struct {
-	connector    *connector
+	connector    *connection.Connector
 	timeouts     *lockTimeoutPolicy
 	order        *lockOrder
 	catalogLocks *catalogLockState
@@ -49,23 +50,23 @@ type lockWatcher struct {
 // watchLocks runs until the session ends.
 func (w *lockWatcher) watchLocks() (err error) {
 	// By the time of a lock wait, the subscriber may have no free connection.
-	if w.conn, err = w.connector.joinSession("SET plan_cache_mode = force_generic_plan"); err != nil {
+	if w.conn, err = w.connector.JoinSession("SET plan_cache_mode = force_generic_plan"); err != nil {
 		return err
 	}
 	defer sqlconn.Close(w.conn)
 	if err = w.prepareCatalogLockCheck(); err != nil {
 		return err
 	}
-	activity := w.connector.activity
+	activity := w.connector.Activity
 	interval := minLockCheckInterval
 	var lastResponseCount int64
 	var waitDuration time.Duration
-	for task.Sleep(w.connector.ctx, interval) == nil {
+	for task.Sleep(w.connector.Ctx, interval) == nil {
 		if err := w.releaseCatalogLocks(); err != nil {
 			return err
 		}
-		responseCount := activity.responseCount.Load()
-		isAwaiting := activity.awaitCount.Load() > 0
+		responseCount := activity.ResponseCount.Load()
+		isAwaiting := activity.AwaitCount.Load() > 0
 		if responseCount != lastResponseCount {
 			lastResponseCount = responseCount
 			waitDuration = 0
@@ -86,12 +87,12 @@ func (w *lockWatcher) watchLocks() (err error) {
 }
 
 func (w *lockWatcher) checkLockWaits() (err error) {
-	ctx, cancel := context.WithTimeout(w.connector.ctx, controlTimeout)
+	ctx, cancel := context.WithTimeout(w.connector.Ctx, connection.ControlTimeout)
 	defer cancel()
-	pids := w.connector.activity.listWriterPIDs()
+	pids := w.connector.Activity.ListWriterPIDs()
 	isAlone := w.isAlone.Load()
 	if isAlone {
-		pids = append(pids, int64(sqlconn.GetBackendPID(w.connector.store.Conn.PgConn())))
+		pids = append(pids, int64(sqlconn.GetBackendPID(w.connector.Store.Conn.PgConn())))
 	}
 	var isRunning, awaitsAdvisoryLock, awaitsOtherLock bool
 	err = sqlconn.QueryAsLogin(ctx, w.conn, waitEventsSQL, pids, &isRunning, &awaitsAdvisoryLock, &awaitsOtherLock)
@@ -99,10 +100,10 @@ func (w *lockWatcher) checkLockWaits() (err error) {
 		return err
 	}
 	graph := waitGraph{ownPIDs: pids}
-	if graph.waits, err = w.connector.store.ID.ListLockWaits(ctx, w.conn); err != nil {
+	if graph.waits, err = w.connector.Store.ID.ListLockWaits(ctx, w.conn); err != nil {
 		return err
 	}
-	if timeout := w.timeouts.checkWaits(&graph, w.connector.activity.listBackendPIDs()); timeout != nil {
+	if timeout := w.timeouts.checkWaits(&graph, w.connector.Activity.ListBackendPIDs()); timeout != nil {
 		w.order.recordTimeout(&graph, timeout.wait)
 		return w.terminateWriters(timeout)
 	}
@@ -111,15 +112,15 @@ func (w *lockWatcher) checkLockWaits() (err error) {
 	if isRunning || canEnd || len(waiters) == 0 || isAlone && len(blockingLSNs) == 0 && waiters[0].Duration < finalLockTimeout {
 		return nil
 	}
-	return w.connector.activity.lockCancellation.cancelWaits(ctx, w.conn, waiters, blockingLSNs)
+	return w.connector.Activity.LockCancellation.CancelWaits(ctx, w.conn, waiters, blockingLSNs)
 }
 
 // terminateWriters releases their locks at once. A waiting backend does not notice that its connection is closed.
 func (w *lockWatcher) terminateWriters(cause error) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.connector.ctx), sqlconn.ConnectTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.connector.Ctx), sqlconn.ConnectTimeout)
 	defer cancel()
 	w.endSession(cause)
-	return w.terminateBackends(ctx, w.connector.activity.listWriterPIDs())
+	return w.terminateBackends(ctx, w.connector.Activity.ListWriterPIDs())
 }
 
 func (w *lockWatcher) terminateBackends(ctx context.Context, pids []int64) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
@@ -30,7 +31,7 @@ type Maintenance struct {
 
 // StartMaintenance fences the subscription's applier. It creates the store if there is none.
 func StartMaintenance(ctx context.Context, subscription *config.Subscription) (*Maintenance, error) {
-	conn, err := connectSubscriber(ctx, subscription)
+	conn, err := connection.ConnectSubscriber(ctx, subscription)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +75,7 @@ func (m *Maintenance) Close() { sqlconn.Close(m.Store.Conn) }
 
 // IsApplierRunning reports whether an applier has reconnected within the time that a disconnected one needs.
 func (m *Maintenance) IsApplierRunning(ctx context.Context) (bool, error) {
-	if err := task.Sleep(ctx, 3*maxReconnectDelay-time.Since(m.startTime)); err != nil {
+	if err := task.Sleep(ctx, 3*connection.MaxReconnectDelay-time.Since(m.startTime)); err != nil {
 		return false, err
 	}
 	return m.Store.HasWaitingApplier(ctx)

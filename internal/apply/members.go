@@ -248,7 +248,7 @@ func (a *memberAttacher) createMember() (isAttached bool, err error) {
 	} else if occupant != "" {
 		return true, tableNamer(e).requireFreeName(name)
 	}
-	if err = e.store.AcceptPartition(e.sessionContext, name); err != nil {
+	if err = e.Store.AcceptPartition(e.SessionContext, name); err != nil {
 		return true, err
 	}
 	return true, e.protectPartition(a.parent, name)
@@ -260,13 +260,13 @@ func (a *memberAttacher) runAttach(statements []string) (isAttached bool, err er
 	if a.parent.HasDefaultPartition && !a.partition.Values.IsDefault && a.partition.Bound != nil {
 		// A trigger or a foreign key would observe the move.
 		var defaultSQL string
-		err = e.store.Conn.QueryRow(e.sessionContext, `SELECT coalesce((SELECT oid::regclass::text FROM pg_class
+		err = e.Store.Conn.QueryRow(e.SessionContext, `SELECT coalesce((SELECT oid::regclass::text FROM pg_class
 			WHERE oid = (SELECT partdefid FROM pg_partitioned_table WHERE partrelid = $1) AND NOT relhastriggers), '')`, a.parent.OID).Scan(&defaultSQL)
 		if err != nil {
 			return false, err
 		}
 		if defaultSQL != "" {
-			owned, err := target.LoadOwner(e.sessionContext, e.store.Conn, a.parent.Name)
+			owned, err := target.LoadOwner(e.SessionContext, e.Store.Conn, a.parent.Name)
 			if owned == nil {
 				return false, err
 			}
@@ -290,7 +290,7 @@ func (a *memberAttacher) runAttach(statements []string) (isAttached bool, err er
 		}
 		if len(detachments) > 0 {
 			ownership := store.Ownership{State: store.ObjectProvided, PublisherOID: a.partition.OID}
-			script = strings.Join(append(detachments, script, e.store.ID.GetOwnershipSQL(store.ClassRelation, a.partition.Name.Quote(), ownership)), "; ")
+			script = strings.Join(append(detachments, script, e.Store.ID.GetOwnershipSQL(store.ClassRelation, a.partition.Name.Quote(), ownership)), "; ")
 		}
 	}
 	return rangeErr == nil && err == nil, e.addTableToRefusal(describeRefusal(err, []ddl.Statement{{SQL: script}}))

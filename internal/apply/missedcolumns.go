@@ -27,7 +27,7 @@ func (e tableClaimer) readMissedChange(change *schema.TableChange, table *ddl.Ta
 	if table.Ownership.State != store.ObjectRetired || e.mode == config.SchemaChangesNone {
 		return nil, nil
 	}
-	departure, err := e.store.ID.ReadDeparture(e.sessionContext, e.store.Conn, table.OID)
+	departure, err := e.Store.ID.ReadDeparture(e.SessionContext, e.Store.Conn, table.OID)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func (e columnEditor) selectUnsharedColumns(missed *missedChange, table *ddl.Tab
 	}
 	selected := table.SelectColumns(missed.TableChange, func(column *ddl.Column) bool {
 		if _, isKnown := isShared[column.OwnerOID]; !isKnown {
-			names, listErr := e.store.ListWrittenTables(e.sessionContext, column.Owner)
+			names, listErr := e.Store.ListWrittenTables(e.SessionContext, column.Owner)
 			isShared[column.OwnerOID] = slices.ContainsFunc(names, func(name schema.TableName) bool { return name != table.Name })
 			err = cmp.Or(err, listErr)
 		}

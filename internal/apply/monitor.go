@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/netio"
@@ -22,7 +23,7 @@ const (
 
 // runChecks does the session's periodic work on a connection of its own.
 func (m *monitor) runChecks() error {
-	conn, err := m.joinSession("")
+	conn, err := m.JoinSession("")
 	if err != nil {
 		return err
 	}
@@ -30,7 +31,7 @@ func (m *monitor) runChecks() error {
 	if err := netio.SetAcknowledgmentTimeout(conn.PgConn().Conn(), partitionTimeout); err != nil {
 		return err
 	}
-	ticker := time.NewTicker(confirmInterval)
+	ticker := time.NewTicker(connection.ConfirmInterval)
 	defer ticker.Stop()
 	m.conn = conn
 	for err == nil {
@@ -39,9 +40,9 @@ func (m *monitor) runChecks() error {
 			err = m.runQueries(m.checkAll)
 		case obsolete := <-m.cleanups:
 			err = m.runQueries(func(ctx context.Context) error {
-				return store.DeleteObsolete(ctx, conn, m.store.ID, obsolete)
+				return store.DeleteObsolete(ctx, conn, m.Store.ID, obsolete)
 			})
-		case <-m.ctx.Done():
+		case <-m.Ctx.Done():
 			return nil
 		}
 	}
@@ -60,7 +61,7 @@ type restartHistory struct {
 }
 
 type monitor struct {
-	*connector
+	*connection.Connector
 	progress *statusTracker
 	files    *fileChecker
 	tables   *tableCache
@@ -72,12 +73,12 @@ type monitor struct {
 	nextCheckpointRecord time.Time
 	nextSavedRowCount    time.Time
 	recordedLSN          pg.LSN // the applied position at the last recordCheckpoint
-	silence              silenceCounter
+	silence              connection.SilenceCounter
 	copiedSizes          map[int64]int64 // by PID, from the last workingPIDsSQL
 }
 
 func (m *monitor) runQueries(run func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(m.ctx, controlTimeout)
+	ctx, cancel := context.WithTimeout(m.Ctx, connection.ControlTimeout)
 	defer cancel()
 	return run(ctx)
 }
@@ -104,11 +105,11 @@ func (m *monitor) checkAll(ctx context.Context) error {
 			return err
 		}
 		// A copy would start over, so the restart waits for its end, as for that of a transaction that it has interrupted.
-		if lsn := m.progress.getAppliedLSN(); hasChanged && !m.progress.isCopying() && (lsn != m.restarts.outdatedLSN || m.activity.awaitCount.Load() == 0) {
+		if lsn := m.progress.getAppliedLSN(); hasChanged && !m.progress.isCopying() && (lsn != m.restarts.outdatedLSN || m.Activity.AwaitCount.Load() == 0) {
 			m.restarts.outdatedLSN = lsn
 			return order.NewRestart("the definition of a table has changed on the subscriber")
 		}
-		if err := m.activity.checkXminAge(ctx, m.conn); err != nil {
+		if err := m.Activity.CheckXminAge(ctx, m.conn); err != nil {
 			return err
 		}
 		// A model that is outdated can still refer to one.
@@ -122,7 +123,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		}
 		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
 	}
-	if err := m.progress.flushShare.addSample(ctx, m.conn, m.activity); err != nil {
+	if err := m.progress.flushShare.addSample(ctx, m.conn, m.Activity); err != nil {
 		return err
 	}
 	return m.checkStall(ctx)
@@ -135,7 +136,7 @@ func (m *monitor) recordCheckpoint(ctx context.Context) error {
 		return nil
 	}
 	appliedLSN := m.progress.getAppliedLSN()
-	err := m.store.ID.RecordCheckpoint(ctx, m.conn, appliedLSN != m.recordedLSN)
+	err := m.Store.ID.RecordCheckpoint(ctx, m.conn, appliedLSN != m.recordedLSN)
 	m.recordedLSN = appliedLSN
 	m.nextCheckpointRecord = time.Now().Add(min(20*time.Since(start), maxCheckpointRecordInterval))
 	return err
@@ -147,7 +148,7 @@ func (m *monitor) countSavedRows(ctx context.Context) error {
 	if start.Before(m.nextSavedRowCount) {
 		return nil
 	}
-	rowCount, err := m.store.ID.EstimateSavedRowCount(ctx, m.conn)
+	rowCount, err := m.Store.ID.EstimateSavedRowCount(ctx, m.conn)
 	if rowCount != nil {
 		m.progress.savedRowCount.Store(*rowCount)
 	}
@@ -167,7 +168,7 @@ func recordFinalNames(ctx context.Context, conn *pgx.Conn) error {
 func (m *monitor) confirmProgress(ctx context.Context) (err error) {
 	// The session that follows a copy records its tables, and no earlier check may satisfy a wait.
 	if !m.progress.isCopying() {
-		if err = m.files.checkInSession(ctx, m.conn, m.store.ID); err != nil {
+		if err = m.files.checkInSession(ctx, m.conn, m.Store.ID); err != nil {
 			return err
 		}
 	}

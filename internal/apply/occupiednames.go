@@ -24,7 +24,7 @@ func (e columnEditor) requireNoFormerColumnReaders(change *schema.TableChange, f
 		err := e.checkOccupiedRename(change, table, rename)
 		// The repair SQL would misdirect the readers of an occupant that is the renamed column itself.
 		if _, isRefused := errors.AsType[*failure.Error](err); isRefused && change.Rows == schema.RowsCopied {
-			if _, readers, err := e.store.ListColumnReaders(e.sessionContext, rename.Occupant.GetOwnerColumnID()); err != nil {
+			if _, readers, err := e.Store.ListColumnReaders(e.SessionContext, rename.Occupant.GetOwnerColumnID()); err != nil {
 				return err
 			} else if len(readers) > 0 {
 				return failure.New(failure.CodeSubscriberSchema, "the publisher has given its name to the column %q, and the subscriber has both; rename it if it is the subscriber's own, "+
@@ -39,7 +39,7 @@ func (e columnEditor) requireNoFormerColumnReaders(change *schema.TableChange, f
 }
 
 func (e columnEditor) checkOccupiedRename(change *schema.TableChange, table *ddl.Table, rename ddl.OccupiedRename) error {
-	_, readers, err := e.store.ListColumnReaders(e.sessionContext, rename.Column.GetOwnerColumnID())
+	_, readers, err := e.Store.ListColumnReaders(e.SessionContext, rename.Column.GetOwnerColumnID())
 	if occupant := rename.Occupant; len(readers) > 0 {
 		return failure.New(failure.CodeSubscriberSchema, "the publisher has given its name to the column %q, in which these objects would read outdated values: %s; "+
 			"rename the subscriber's own column, or change those objects", rename.Column.Name, strings.Join(readers, ", ")).WithTable(table.Name).WithColumn(occupant.Name).

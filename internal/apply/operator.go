@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
@@ -28,7 +29,7 @@ var errNotStarted = errors.New("the subscription has not finished its initial co
 func withStore(ctx context.Context, subscription *config.Subscription,
 	open func(context.Context, *pgx.Conn, *config.Subscription) (*store.Store, error), run func(*store.Store) error,
 ) error {
-	conn, err := connectSubscriber(ctx, subscription)
+	conn, err := connection.ConnectSubscriber(ctx, subscription)
 	if err != nil {
 		return err
 	}
@@ -67,7 +68,7 @@ func RequestCopy(ctx context.Context, subscription *config.Subscription, names [
 				return cmp.Or(s.RequireUnpromoted(ctx), errNotStarted)
 			}
 			for _, name := range names {
-				name, err := encodeTableName(state.Encoding, name)
+				name, err := connection.EncodeTableName(state.Encoding, name)
 				if err != nil {
 					return err
 				}

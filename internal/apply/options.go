@@ -3,6 +3,7 @@ package apply
 import (
 	"log/slog"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/config"
@@ -13,7 +14,7 @@ import (
 
 // entryOptions has the parts of a session that every entry uses.
 type entryOptions struct {
-	control      *controlConnection
+	control      *connection.Control
 	tables       *tableCache
 	sequencer    *order.Sequencer
 	logger       *slog.Logger
@@ -26,12 +27,12 @@ type entryOptions struct {
 	lockOrder      *lockOrder
 }
 
-// newEntryWriter returns the writer of one entry. Only a Copy entry calls openWriter.
+// newEntryWriter returns the writer of one entry. Only a Copy entry calls OpenWriter.
 func (o entryOptions) newEntryWriter(current order.Entry, openWriter func() (*target.Writer, error)) *entryWriter {
-	parts := newPartWriter(current.Header, o.control.activity)
+	parts := newPartWriter(current.Header, o.control.Activity)
 	parts.isRowByRow = current.IsRowByRow || current.Header.Kind == entry.Copy && o.attempt.hasEntryFailed
 	w := &entryWriter{
-		controlConnection: o.control, partWriter: parts, tables: o.tables, sequencer: o.sequencer, logger: o.logger, relay: o.relay, info: o.info,
+		Control: o.control, partWriter: parts, tables: o.tables, sequencer: o.sequencer, logger: o.logger, relay: o.relay, info: o.info,
 		locked: map[schema.TableName]*target.Table{}, lockOrder: o.lockOrder,
 	}
 	w.editor = newEntryEditor(w, editorOptions{
@@ -39,7 +40,7 @@ func (o entryOptions) newEntryWriter(current order.Entry, openWriter func() (*ta
 		copy: copyInput{settings: o.attempt.settings, staged: o.attempt.staged, hasEntryFailed: o.attempt.hasEntryFailed, mayLackPartition: o.attempt.mayLackPartition},
 	})
 	w.copy = &copyWriter{
-		editor: w.editor, controlConnection: o.control, partWriter: parts, copyAttempt: *o.attempt, entry: w, tables: o.tables, sequencer: o.sequencer, logger: o.logger,
+		editor: w.editor, Control: o.control, partWriter: parts, copyAttempt: *o.attempt, entry: w, tables: o.tables, sequencer: o.sequencer, logger: o.logger,
 		info: o.info, openWriter: openWriter,
 	}
 	return w

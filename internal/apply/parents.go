@@ -110,7 +110,7 @@ func (e partitionEditor) applyParentChange(parent *parentTable) error {
 	if err = e.detachFormerPartitions(parent, table, detachesUnlisted); err != nil || !change.Parent.IsPublished {
 		return err
 	}
-	hasLeaf, err := ddl.HasLeaf(e.sessionContext, e.store.Conn, table.OID)
+	hasLeaf, err := ddl.HasLeaf(e.SessionContext, e.Store.Conn, table.OID)
 	if err != nil {
 		return err
 	}
@@ -151,7 +151,7 @@ func (e partitionEditor) recordParentColumns(change *schema.TableChange) error {
 	if len(numbers) == 0 {
 		return nil
 	}
-	return e.executeSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers))
+	return e.executeSQL(e.Store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers))
 }
 
 // claimParent takes a local table only if it has tables of the subscription below it, or could be claimed as a leaf.
@@ -318,7 +318,7 @@ func (e partitionEditor) leaveFormerParent(change *schema.TableChange, table *dd
 	if !table.Follows(change.GetTableOID()) || len(table.Ancestors) == 0 || !change.HasNewParent && !isHistoryUnknown || change.Rows == schema.RowsDetached {
 		return table, nil
 	}
-	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, table.AncestorOIDs[0])
+	ownerships, err := e.Store.ReadOwnerships(e.SessionContext, store.ClassRelation, table.AncestorOIDs[0])
 	actualOID := ownerships[table.AncestorOIDs[0]].PublisherOID
 	expected := e.schema.listAncestorOIDs(change.GetTableOID())
 	if actualOID == 0 || slices.Contains(expected, actualOID) ||
@@ -344,7 +344,7 @@ func (e partitionEditor) detachFormerPartition(child *ddl.Table, mayBeKept bool)
 		return err
 	}
 	if mayBeKept && (e.keepsPartitions() || hasGuard) {
-		return e.store.MarkPartiallyPublished(e.sessionContext, child.AncestorOIDs[len(child.AncestorOIDs)-1])
+		return e.Store.MarkPartiallyPublished(e.SessionContext, child.AncestorOIDs[len(child.AncestorOIDs)-1])
 	}
 	e.schema.detachedNames = append(e.schema.detachedNames, child.Name)
 	isDetached, err := tableDetacher(e).tryDetach(child)

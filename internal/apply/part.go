@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/schedule"
@@ -25,7 +26,7 @@ const (
 // executes the previous one.
 type partWriter struct {
 	header          *entry.Header
-	sessionActivity *activity
+	sessionActivity *connection.Activity
 	writer          *target.Writer // nil until beginWrites
 	isRowByRow      bool
 	speculation     *speculation // may be nil
@@ -42,7 +43,7 @@ type partWriter struct {
 	queued, sent map[int]plan.Statement
 }
 
-func newPartWriter(header *entry.Header, sessionActivity *activity) *partWriter {
+func newPartWriter(header *entry.Header, sessionActivity *connection.Activity) *partWriter {
 	return &partWriter{header: header, sessionActivity: sessionActivity, queued: map[int]plan.Statement{}, writtenOIDs: map[pg.OID]bool{}}
 }
 
@@ -146,15 +147,15 @@ func (w *partWriter) sendPart() error {
 
 // sendAndAwait calls send, then waits for the result of what the previous call sent.
 func (w *partWriter) sendAndAwait(send func()) error {
-	w.sessionActivity.awaitCount.Add(1)
-	defer w.sessionActivity.awaitCount.Add(-1)
+	w.sessionActivity.AwaitCount.Add(1)
+	defer w.sessionActivity.AwaitCount.Add(-1)
 	send()
 	if w.isPartSent {
 		if err := w.writer.Conn.Await(); err != nil {
 			return err
 		}
 	}
-	w.sessionActivity.responseCount.Add(1)
+	w.sessionActivity.ResponseCount.Add(1)
 	w.isPartSent = true
 	w.sent = w.queued
 	w.queued = map[int]plan.Statement{}

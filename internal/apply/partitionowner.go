@@ -32,7 +32,7 @@ const ownerTransferSQL = `SELECT c.relowner::regrole::text, lacks_usage, lacks_c
 func (e *ddlRunner) buildOwnerTransfer(ownedTable pg.OID, name schema.TableName, newTypes []string) (string, error) {
 	var owner string
 	var lacksUsage, lacksCreate, isPossible bool
-	err := e.store.Conn.QueryRow(e.sessionContext, ownerTransferSQL, e.store.ID, name.Quote(), ownedTable, name.Namespace).Scan(&owner, &lacksUsage, &lacksCreate, &isPossible)
+	err := e.Store.Conn.QueryRow(e.SessionContext, ownerTransferSQL, e.Store.ID, name.Quote(), ownedTable, name.Namespace).Scan(&owner, &lacksUsage, &lacksCreate, &isPossible)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return "", nil
 	}
@@ -72,20 +72,20 @@ func (e *ddlRunner) transferToAncestorOwner(ancestor pg.OID, name schema.TableNa
 // listAlignment is ddl.ListAlignmentStatements that first transfers a table which the subscription has created. In confined,
 // the statements that evaluate the parent's expressions then run as the parent's owner.
 func (e partitionEditor) listAlignment(child, parent *ddl.Table) (statements, confined []string, isLossy bool, err error) {
-	alignment, isLossy, err := ddl.ListAlignmentStatements(e.sessionContext, e.store.Conn, child, parent)
+	alignment, isLossy, err := ddl.ListAlignmentStatements(e.SessionContext, e.Store.Conn, child, parent)
 	var transfer []string
 	if err == nil && child.Ownership.State == store.ObjectCreated {
 		transfer, err = e.listOwnerTransfer(parent, child.Name)
 	}
 	hasSameOwner := len(transfer) > 0
 	if err == nil && len(alignment) > 0 && !hasSameOwner {
-		err = e.store.Conn.QueryRow(e.sessionContext, "SELECT count(DISTINCT relowner) = 1 FROM pg_class WHERE oid IN ($1, $2)", child.OID, parent.OID).Scan(&hasSameOwner)
+		err = e.Store.Conn.QueryRow(e.SessionContext, "SELECT count(DISTINCT relowner) = 1 FROM pg_class WHERE oid IN ($1, $2)", child.OID, parent.OID).Scan(&hasSameOwner)
 	}
 	statements, confined = slices.Concat(transfer, alignment), slices.Concat(transfer, alignment)
 	if err != nil || len(alignment) == 0 {
 		return statements, confined, isLossy, err
 	}
-	owner, err := target.LoadOwnerForDDL(e.sessionContext, e.store.Conn, parent.Name)
+	owner, err := target.LoadOwnerForDDL(e.SessionContext, e.Store.Conn, parent.Name)
 	for index := len(transfer); owner != nil && index < len(confined); index++ {
 		confined[index] = owner.ConfineDefinition(confined[index], hasSameOwner)
 	}
@@ -96,7 +96,7 @@ func (e partitionEditor) listAlignment(child, parent *ddl.Table) (statements, co
 // and the constraints of the key's domains.
 func (e partitionEditor) confineAttachment(parent *ddl.Table, child schema.TableName, attachSQL string) (string, error) {
 	var hasExpressions bool
-	err := e.store.Conn.QueryRow(e.sessionContext, `SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (oids) AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
+	err := e.Store.Conn.QueryRow(e.SessionContext, `SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (oids) AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
 			UNION ALL SELECT FROM pg_constraint WHERE conrelid = ANY (oids) AND contype = 'c'
 			UNION ALL SELECT FROM pg_partitioned_table WHERE partrelid = $1 AND partexprs IS NOT NULL
 			UNION ALL SELECT FROM pg_partitioned_table JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs)
@@ -106,7 +106,7 @@ func (e partitionEditor) confineAttachment(parent *ddl.Table, child schema.Table
 	if !hasExpressions {
 		return attachSQL, err
 	}
-	owner, err := target.LoadOwnerForDDL(e.sessionContext, e.store.Conn, parent.Name)
+	owner, err := target.LoadOwnerForDDL(e.SessionContext, e.Store.Conn, parent.Name)
 	if owner == nil {
 		return attachSQL, err
 	}

@@ -16,7 +16,7 @@ func (e *ddlRunner) finishPendingStatements() error {
 	if e.mode != config.SchemaChangesAll {
 		return nil
 	}
-	statements, err := e.store.ID.ListPendingStatements(e.sessionContext, e.store.Conn)
+	statements, err := e.Store.ID.ListPendingStatements(e.SessionContext, e.Store.Conn)
 	for index := 0; err == nil && index < len(statements); index++ {
 		err = e.finishPendingStatement(statements[index])
 	}
@@ -29,10 +29,10 @@ func (e *ddlRunner) finishPendingStatement(pending store.PendingStatement) error
 	}
 	if e.catalog.IsDropDue(pending, e.changes) {
 		e.catalog = nil
-		if isPending, err := store.TakePendingStatement(e.sessionContext, e.store.Conn, pending); !isPending {
+		if isPending, err := store.TakePendingStatement(e.SessionContext, e.Store.Conn, pending); !isPending {
 			return err
 		}
-		index, _, err := store.FindPendingIndex(e.sessionContext, e.store.Conn, pending)
+		index, _, err := store.FindPendingIndex(e.SessionContext, e.Store.Conn, pending)
 		if index == 0 {
 			return err
 		}
@@ -49,10 +49,10 @@ func (e *ddlRunner) finishPendingStatement(pending store.PendingStatement) error
 // cancelBuild leaves it to the end of the entry to build the successor of origin. It takes no lock that would block a writer.
 func (e *ddlRunner) cancelBuild(pending store.PendingStatement, change *schema.TableChange, origin schema.Index) error {
 	e.catalog = nil
-	if isPending, err := store.TakePendingStatement(e.sessionContext, e.store.Conn, pending); !isPending {
+	if isPending, err := store.TakePendingStatement(e.SessionContext, e.Store.Conn, pending); !isPending {
 		return err
 	}
-	index, isValid, err := store.FindPendingIndex(e.sessionContext, e.store.Conn, pending)
+	index, isValid, err := store.FindPendingIndex(e.SessionContext, e.Store.Conn, pending)
 	if isValid || err != nil {
 		return err
 	}
@@ -83,5 +83,5 @@ func (e *ddlRunner) removeIndex(index pg.OID) error {
 		return err
 	}
 	name.Name = canceledName
-	return e.store.AddPendingStatement(e.sessionContext, name.Quote(), ddl.GetConcurrentDropSQL(name.Quote()))
+	return e.Store.AddPendingStatement(e.SessionContext, name.Quote(), ddl.GetConcurrentDropSQL(name.Quote()))
 }

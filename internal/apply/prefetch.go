@@ -12,7 +12,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// maxPrefetchCount is the number of tables whose definitions are read within one controlTimeout.
+// maxPrefetchCount is the number of tables whose definitions are read within one connection.ControlTimeout.
 const maxPrefetchCount = 500
 
 // activateRecordedTable activates a descriptor while batches run, which spares a session one wait for all
@@ -68,7 +68,7 @@ func (t *tableCache) prefetchTables(ids []schema.TableID) error {
 		}
 	}
 	for chunk := range slices.Chunk(sources, maxPrefetchCount) {
-		err := t.runWithTimeout(func(ctx context.Context) error { return t.prefetchSources(ctx, chunk) })
+		err := t.RunWithTimeout(func(ctx context.Context) error { return t.prefetchSources(ctx, chunk) })
 		if err != nil && !sessionerror.IsRejection(err) {
 			return err
 		}
@@ -77,7 +77,7 @@ func (t *tableCache) prefetchTables(ids []schema.TableID) error {
 }
 
 func (t *tableCache) prefetchSources(ctx context.Context, sources []*schema.Table) error {
-	tables, err := target.Prefetch(ctx, t.store.Conn, sources)
+	tables, err := target.Prefetch(ctx, t.Store.Conn, sources)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (t *tableCache) prefetchSources(ctx context.Context, sources []*schema.Tabl
 	for index, table := range tables {
 		oids[index], names[index] = table.OID, table.Source.Name
 	}
-	overlaps, err := t.store.ListOverlaps(ctx, names)
+	overlaps, err := t.Store.ListOverlaps(ctx, names)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (t *tableCache) prefetchSources(ctx context.Context, sources []*schema.Tabl
 	for _, overlap := range overlaps {
 		mayOverlap[overlap.Ancestor], mayOverlap[overlap.Partition] = true, true
 	}
-	records, err := t.store.ReadTableRecords(ctx, oids...)
+	records, err := t.Store.ReadTableRecords(ctx, oids...)
 	if err != nil {
 		return err
 	}

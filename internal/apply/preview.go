@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/target"
@@ -36,7 +37,7 @@ var (
 // previewWriter performs steps 1 and 2 of a speculator for one transaction.
 type previewWriter struct {
 	*speculation
-	connector connector
+	connector connection.Connector
 	progress  *statusTracker
 	parts     *partWriter
 	sources   map[schema.TableID]*schema.Table
@@ -51,15 +52,15 @@ type previewWriter struct {
 
 // runSpeculation returns when the transaction has ended.
 func (s *speculator) runSpeculation(xid pg.XID) error {
-	ctx, disconnect := context.WithCancelCause(s.connector.ctx)
+	ctx, disconnect := context.WithCancelCause(s.connector.Ctx)
 	writeCtx, stopWriting := context.WithCancel(ctx)
 	current := &speculation{xid: xid, ctx: ctx, disconnect: disconnect, stopWriting: stopWriting, stopped: make(chan struct{}), tables: map[schema.TableID]*target.Table{}}
 	w := &previewWriter{
 		speculation: current, connector: *s.connector, progress: s.progress, sources: map[schema.TableID]*schema.Table{},
 		parts: newPartWriter(&entry.Header{Kind: entry.Commit}, &current.activity),
 	}
-	w.connector.ctx = ctx
-	w.connector.activity = &current.activity
+	w.connector.Ctx = ctx
+	w.connector.Activity = &current.activity
 	w.abandon = func(cause error) {
 		if s.current.CompareAndSwap(current, nil) {
 			disconnect(cause)
@@ -69,7 +70,7 @@ func (s *speculator) runSpeculation(xid pg.XID) error {
 	defer w.idleTimer.Stop()
 	s.current.Store(current)
 
-	stream, err := s.relay.getClient().OpenPreview(writeCtx, protocol.PreviewRequest{Subscription: s.connector.subscription.Name, XID: xid})
+	stream, err := s.relay.getClient().OpenPreview(writeCtx, protocol.PreviewRequest{Subscription: s.connector.Subscription.Name, XID: xid})
 	if err == nil {
 		err = w.writeStream(writeCtx, stream)
 		stream.Close()
@@ -149,10 +150,10 @@ func (w *previewWriter) waitForEarlierCommits(ctx context.Context, begin entry.M
 }
 
 func (w *previewWriter) openTransaction(ctx context.Context) (err error) {
-	if w.conn, err = w.connector.joinSession(""); err != nil {
+	if w.conn, err = w.connector.JoinSession(""); err != nil {
 		return err
 	}
-	writer, err := w.connector.openWriter()
+	writer, err := w.connector.OpenWriter()
 	if err != nil {
 		return err
 	}
@@ -166,7 +167,7 @@ func (w *previewWriter) waitUntilBlocking(ctx context.Context) (err error) {
 	for isBlocking := false; !isBlocking; {
 		if err = task.Sleep(ctx, speculationCheckInterval); err == nil {
 			err = w.useConnection(func(ctx context.Context) error {
-				return w.conn.QueryRow(ctx, isBlockingSQL, w.activity.listWriterPIDs()).Scan(&isBlocking)
+				return w.conn.QueryRow(ctx, isBlockingSQL, w.activity.ListWriterPIDs()).Scan(&isBlocking)
 			})
 		}
 		if err != nil {
@@ -179,7 +180,7 @@ func (w *previewWriter) waitUntilBlocking(ctx context.Context) (err error) {
 func (w *previewWriter) useConnection(use func(context.Context) error) error {
 	w.connMutex.Lock()
 	defer w.connMutex.Unlock()
-	ctx, cancel := context.WithTimeout(w.connector.ctx, sqlconn.ConnectTimeout)
+	ctx, cancel := context.WithTimeout(w.connector.Ctx, sqlconn.ConnectTimeout)
 	defer cancel()
 	return use(ctx)
 }

@@ -24,11 +24,11 @@ func (b *tableBinder) checkResyncedColumns() error {
 		sources = append(sources, change.After.Table)
 	}
 	slices.SortFunc(sources, func(left, right *schema.Table) int { return cmp.Compare(left.OID, right.OID) })
-	tables, err := b.store.ListReceivedColumns(b.sessionContext, sources...)
+	tables, err := b.Store.ListReceivedColumns(b.SessionContext, sources...)
 	// A restore in the same cluster keeps the system identifier. A table that has kept its OID rules it out.
 	mayBeRestored := !slices.ContainsFunc(tables, func(table store.ReceivedColumns) bool { return len(table.SourceNumbers)+len(table.UnboundNumbers) > 0 })
 	if err == nil && mayBeRestored {
-		err = b.outerConnection.store.UnbindSourceTypes(b.sessionContext, ddl.ListTypeOIDs(slices.Collect(maps.Values(b.copied))))
+		err = b.outerConnection.Store.UnbindSourceTypes(b.SessionContext, ddl.ListTypeOIDs(slices.Collect(maps.Values(b.copied))))
 	}
 	for index := 0; err == nil && index < len(tables); index++ {
 		received, change := tables[index], b.copied[tables[index].TableName]
@@ -59,7 +59,7 @@ func (e columnEditor) checkResyncedTable(change *schema.TableChange, received st
 
 // requireNoOverwrittenColumn is checkOwnColumns for a table that returns to the slice.
 func (e columnEditor) requireNoOverwrittenColumn(change *schema.TableChange) error {
-	tables, err := e.store.ListReceivedColumns(e.sessionContext, change.After.Table)
+	tables, err := e.Store.ListReceivedColumns(e.SessionContext, change.After.Table)
 	if len(tables) == 0 {
 		return err
 	}
@@ -71,7 +71,7 @@ func (e columnEditor) requireNoRenameInTree(change *schema.TableChange, table *d
 	if table == nil || !table.IsPartition && table.PartitionStrategy == 0 {
 		return nil
 	}
-	tables, err := e.store.ListReceivedColumns(e.sessionContext, change.After.Table)
+	tables, err := e.Store.ListReceivedColumns(e.SessionContext, change.After.Table)
 	if len(tables) == 0 {
 		return err
 	}
@@ -201,7 +201,7 @@ func (e columnEditor) checkUnprovenColumns(change *schema.TableChange, received 
 		return err
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the publisher may have renamed it, which cannot be proved after a dump and restore, and these objects read it: %s; "+
-		"give the columns the publisher's new names, or if it has renamed none, run: %s", strings.Join(readers, ", "), e.store.ID.GetColumnResetSQL(table.OID)).
+		"give the columns the publisher's new names, or if it has renamed none, run: %s", strings.Join(readers, ", "), e.Store.ID.GetColumnResetSQL(table.OID)).
 		WithTable(table.Name).WithColumn(name)
 }
 
@@ -212,7 +212,7 @@ func (e columnEditor) findReadColumn(table *ddl.Table, names []string) (_ string
 		if column == nil {
 			continue
 		}
-		if _, readers, err = e.store.ListColumnReaders(e.sessionContext, column.GetOwnerColumnID()); err != nil {
+		if _, readers, err = e.Store.ListColumnReaders(e.SessionContext, column.GetOwnerColumnID()); err != nil {
 			return "", nil, err
 		} else if len(readers) > 0 {
 			return name, readers, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
@@ -20,8 +21,8 @@ type recoveredState struct {
 }
 
 // recoverState fences the earlier sessions and reads the state that they left.
-func (a *applier) recoverState(ctx context.Context, control *controlConnection) (*recoveredState, error) {
-	subscriberStore := control.store
+func (a *applier) recoverState(ctx context.Context, control *connection.Control) (*recoveredState, error) {
+	subscriberStore := control.Store
 	if err := store.RecordTimeline(ctx, subscriberStore.Conn); err != nil {
 		return nil, err
 	}
@@ -55,8 +56,8 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 }
 
 // readState requires the fence. It can be repeated after any error.
-func (a *applier) readState(ctx context.Context, control *controlConnection) (*recoveredState, error) {
-	subscriberStore := control.store
+func (a *applier) readState(ctx context.Context, control *connection.Control) (*recoveredState, error) {
+	subscriberStore := control.Store
 	stopLSN, err := subscriberStore.ReadStop(ctx)
 	if err != nil {
 		return nil, err
@@ -74,7 +75,7 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	}
 	crashState.MayHaveLostPrepares = crashState.MayHaveLostPrepares || a.catalogLocks.hasRolledBack
 	sequencer, err := order.Recover(ctx, order.Options{
-		Store: subscriberStore, RunWithTimeout: control.runWithTimeout, Memory: &a.memory, CrashState: crashState,
+		Store: subscriberStore, RunWithTimeout: control.RunWithTimeout, Memory: &a.memory, CrashState: crashState,
 		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.replayed, IsCoalescing: a.subscription.IsCoalescing(),
 		OnAdoptedEnd: a.progress.removeAdopted,
 		OnRollback: func(count int) {
@@ -101,7 +102,7 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	a.progress.startSession(state.Clone(), sequencer.ListAdopted())
 	a.progress.finishHostCheck()
 	recovered := &recoveredState{sequencer: sequencer, state: state}
-	if recovered.tablePositions, err = control.loadTablePositions(ctx, sequencer); err != nil {
+	if recovered.tablePositions, err = control.LoadTablePositions(ctx, sequencer); err != nil {
 		return nil, err
 	}
 	recovered.omissions, err = subscriberStore.LoadOmissions(ctx, state.Position.LSN)

@@ -40,7 +40,7 @@ func (e *ddlRunner) suspendRecreated(change *schema.TableChange, table *ddl.Tabl
 	if names == nil || e.mode == config.SchemaChangesNone {
 		return nil
 	}
-	rows, _ := e.store.Conn.Query(e.sessionContext, recreatedSQL, table.OID, names, table.Name.Quote()) // CollectRows returns the error
+	rows, _ := e.Store.Conn.Query(e.SessionContext, recreatedSQL, table.OID, names, table.Name.Quote()) // CollectRows returns the error
 	dependents, err := pgx.CollectRows(rows, pgx.RowToStructByPos[ddl.Dependent])
 	for _, dependent := range dependents {
 		if isExact, err := e.isRecreatedExactly(table.OID, dependent.DropSQL, newRestoration(dependent.CreateSQL, table.OID)); err != nil {
@@ -77,9 +77,9 @@ func (e *ddlRunner) isRecreatedExactly(table pg.OID, dropSQL string, creation dd
 	if !creation.AddsCode {
 		return true, nil
 	}
-	err = sqlconn.RunInTransaction(e.sessionContext, e.store.Conn, "", func() error {
+	err = sqlconn.RunInTransaction(e.SessionContext, e.Store.Conn, "", func() error {
 		var expected, actual []string
-		err := e.store.Conn.QueryRow(e.sessionContext, referencesSQL, table).Scan(&expected)
+		err := e.Store.Conn.QueryRow(e.SessionContext, referencesSQL, table).Scan(&expected)
 		if err == nil {
 			err = e.executeSQL(dropSQL)
 		}
@@ -87,7 +87,7 @@ func (e *ddlRunner) isRecreatedExactly(table pg.OID, dropSQL string, creation dd
 			_, err = e.executeScan(creation)
 		}
 		if err == nil {
-			err = e.store.Conn.QueryRow(e.sessionContext, referencesSQL, table).Scan(&actual)
+			err = e.Store.Conn.QueryRow(e.SessionContext, referencesSQL, table).Scan(&actual)
 		}
 		isExact = err == nil && slices.Equal(expected, actual)
 		return err

@@ -5,13 +5,14 @@ import (
 	"sync"
 	"time"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 )
 
 const (
 	// reportInterval applies while no check succeeds, since each check triggers a report.
-	reportInterval = confirmInterval + 50*time.Millisecond
+	reportInterval = connection.ConfirmInterval + 50*time.Millisecond
 	reportTimeout  = 2 * time.Second
 )
 

@@ -32,7 +32,7 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 	err = e.recordFileChanges(table.OID, func() error { return e.applyRemovals(change, changed, table) })
 	for _, removal := range change.Removals {
 		if err == nil && !removal.IsUnpublished {
-			err = e.store.RecordRemoval(e.sessionContext, table.OID, removal)
+			err = e.Store.RecordRemoval(e.SessionContext, table.OID, removal)
 		}
 	}
 	return err
@@ -105,7 +105,7 @@ func (e rowRemover) requireNoLocalPartition(root *ddl.Table, removal schema.Remo
 	if counterpart := tables[counterpartName]; counterpart != nil {
 		counterpartOID = counterpart.OID
 	}
-	return target.ConvertRaisedFailure(e.store.RequireNoLocalPartition(e.sessionContext, root.OID, condition, counterpartOID))
+	return target.ConvertRaisedFailure(e.Store.RequireNoLocalPartition(e.SessionContext, root.OID, condition, counterpartOID))
 }
 
 // requireNoDetachedValues refuses to delete the subscriber-only values of a partition whose rows a copy or SET LOGGED will restore.
@@ -154,7 +154,7 @@ func (e rowRemover) addLocalColumns(former, change *schema.TableChange, root, ta
 	if names = slices.DeleteFunc(names, func(name string) bool { return table.FindColumn(name) != nil }); len(names) == 0 {
 		return table, err
 	}
-	addition, err := ddl.ReadColumnAddition(e.sessionContext, e.store.Conn, root, table, names)
+	addition, err := ddl.ReadColumnAddition(e.SessionContext, e.Store.Conn, root, table, names)
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +185,7 @@ func (e rowRemover) requireRemovable(change *schema.TableChange, table *ddl.Tabl
 		}
 		return e.requestCopy(change, reason+", and no condition on the published columns selects exactly its rows")
 	}
-	retained, err := e.store.ListRetainedConditions(e.sessionContext, table.OID)
+	retained, err := e.Store.ListRetainedConditions(e.SessionContext, table.OID)
 	if len(retained) == 0 {
 		return err
 	}
@@ -197,7 +197,7 @@ func (e rowRemover) requireRemovable(change *schema.TableChange, table *ddl.Tabl
 	return failure.New(failure.CodeRetainedRows, "%s, and its rows cannot be told from those that the table has kept of removed partitions, "+
 		"or that may have been the subscriber's own when it was adopted", reason).
 		WithTable(table.Name).
-		WithRepairSQL(e.store.ID.GetRetentionResetSQL(table.OID))
+		WithRepairSQL(e.Store.ID.GetRetentionResetSQL(table.OID))
 }
 
 // retainRows protects the rows that satisfy condition from automatic copies and later removals.
@@ -208,7 +208,7 @@ func (e rowRemover) retainRows(change *schema.TableChange, table *ddl.Table, rem
 	if change.Rows == schema.RowsCopied && !e.isCopyRequested(table.Name) {
 		return failure.NewUnsafeCopy("it awaits a copy, and keeps the rows of a partition that was removed meanwhile").WithTable(table.Name)
 	}
-	return e.store.RetainRows(e.sessionContext, table.Name, condition)
+	return e.Store.RetainRows(e.SessionContext, table.Name, condition)
 }
 
 // updateRetention keeps the meaning of the conditions of retainRows through a change.
@@ -216,7 +216,7 @@ func (e *ddlRunner) updateRetention(change *schema.TableChange, table *ddl.Table
 	if change.Before == nil || change.Before.Table.ID == change.After.Table.ID {
 		return nil
 	}
-	conditions, err := e.store.ListRetainedConditions(e.sessionContext, table.OID)
+	conditions, err := e.Store.ListRetainedConditions(e.SessionContext, table.OID)
 	var updated []string
 	for _, condition := range conditions {
 		updated = append(updated, ddl.TranslateCondition(change, condition))
@@ -225,7 +225,7 @@ func (e *ddlRunner) updateRetention(change *schema.TableChange, table *ddl.Table
 		return err
 	}
 	return e.executeSQL(`UPDATE pgfanout.retained_rows SET condition = ($4::text[])[pg_catalog.array_position($3::text[], condition)]
-		WHERE subscription_id = $1 AND table_oid = $2::oid`, e.store.ID, table.OID, conditions, updated)
+		WHERE subscription_id = $1 AND table_oid = $2::oid`, e.Store.ID, table.OID, conditions, updated)
 }
 
 // moveDetachedRows fills a table that was a partition of another published one.
@@ -256,7 +256,7 @@ func (e rowRemover) moveRows(former, change *schema.TableChange, condition strin
 	}
 	for index, column := range change.After.Table.Columns {
 		if existing := table.FindColumn(column.Name); existing == nil || !existing.HasTypeOf(column) {
-			if err = target.CheckColumnType(e.sessionContext, e.store.Conn, change.After.Table, index); err != nil {
+			if err = target.CheckColumnType(e.SessionContext, e.Store.Conn, change.After.Table, index); err != nil {
 				return err
 			}
 		}

@@ -27,17 +27,17 @@ func (w *entryWriter) addRangeRemedy(statement plan.Statement, err error) error 
 	table, rejectingSQL := statement.Table, pg.QuoteIdentifier(raised.SchemaName, raised.TableName)
 	violatesBound := raised.Routine == "ExecPartitionCheckEmitError" && statement.IsRowByRow
 	var removed, outdated *store.RemovedPartition
-	if readErr := w.tables.runWithTimeout(func(ctx context.Context) (err error) {
+	if readErr := w.tables.RunWithTimeout(func(ctx context.Context) (err error) {
 		if !violatesBound {
-			removed, err = w.tables.store.FindRemovedAncestor(ctx, rejectingSQL, raised.ConstraintName, table.OID)
+			removed, err = w.tables.Store.FindRemovedAncestor(ctx, rejectingSQL, raised.ConstraintName, table.OID)
 			return err
 		}
 		rowSQL, err := table.FormatBoundOperands(statement.Operations[0].New)
 		if err == nil {
-			removed, err = w.tables.store.FindRemovedSibling(ctx, rejectingSQL, rowSQL)
+			removed, err = w.tables.Store.FindRemovedSibling(ctx, rejectingSQL, rowSQL)
 		}
 		if err == nil && removed == nil {
-			outdated, err = w.tables.store.FindRejectingParent(ctx, rejectingSQL, rowSQL)
+			outdated, err = w.tables.Store.FindRejectingParent(ctx, rejectingSQL, rowSQL)
 		}
 		return err
 	}); readErr != nil || removed == nil && outdated == nil {

@@ -20,7 +20,7 @@ func (e *ddlRunner) writeWithoutTriggers(staged *refill, write func() error) err
 	if staged.triggers.StartSQL == "" {
 		return write()
 	}
-	if refusal, err := tryStatement(e.sessionContext, e.store.Conn, staged.triggers.StartSQL); err != nil {
+	if refusal, err := tryStatement(e.SessionContext, e.Store.Conn, staged.triggers.StartSQL); err != nil {
 		return err
 	} else if refusal != nil {
 		return newTriggerError(staged.change, staged.previous, "it was rewritten, and its triggers cannot be disabled for that: "+sessionerror.DescribeCause(refusal))
@@ -71,10 +71,10 @@ func newTriggerError(change *schema.TableChange, table *ddl.Table, reason string
 
 // readTriggers returns the triggers that must not fire while a change replaces the rows of table.
 func (e *ddlRunner) readTriggers(change *schema.TableChange, table *ddl.Table) (ddl.Suspension, error) {
-	if hasConsent, err := e.store.HasTriggerConsent(e.sessionContext, table.OID, getRewriteID(change)); hasConsent || err != nil {
+	if hasConsent, err := e.Store.HasTriggerConsent(e.SessionContext, table.OID, getRewriteID(change)); hasConsent || err != nil {
 		return ddl.Suspension{}, err
 	}
-	return ddl.ReadTriggerSuspension(e.sessionContext, e.store.Conn, table.OID)
+	return ddl.ReadTriggerSuspension(e.SessionContext, e.Store.Conn, table.OID)
 }
 
 // deleteReplacedRows fails if a trigger keeps one of the rows, which would then exist twice.
@@ -98,19 +98,19 @@ func (r *refill) formatStagedRows() string {
 
 // compareRefill reports whether the previous rows equal the staged ones in columns.
 func (e *ddlRunner) compareRefill(staged *refill, columns []string) (bool, error) {
-	return staged.previous.CompareRows(e.sessionContext, e.store.Conn, staged.change, staged.previousName.Quote(), staged.formatStagedRows(), columns)
+	return staged.previous.CompareRows(e.SessionContext, e.Store.Conn, staged.change, staged.previousName.Quote(), staged.formatStagedRows(), columns)
 }
 
 // saveSurplusRows saves the previous rows that have no later version, such as those that the subscriber has inserted.
 func (e *ddlRunner) saveSurplusRows(staged *refill) error {
 	rowsSQL := staged.previous.FormatSurplusRows(staged.change, staged.previousName.Quote(), staged.formatStagedRows(), staged.hasUpdates || staged.triggers.MayChangeRows)
-	saver := target.Saver{SubscriptionID: int64(e.store.ID), ColumnTable: staged.previousName.Quote()}
+	saver := target.Saver{SubscriptionID: int64(e.Store.ID), ColumnTable: staged.previousName.Quote()}
 	return e.executeSQL(target.FormatBulkExecution(saver.ListStagedReadStatements(staged.previous.OID, rowsSQL, target.SaveDeleted)))
 }
 
 // suspendConstraints drops the NOT VALID constraints if those of columns that they read keep their values. It returns the SQL that adds them again, or "".
 func (e *ddlRunner) suspendConstraints(staged *refill, columns []string) (endSQL string, err error) {
-	constraints, err := ddl.ReadConstraintSuspension(e.sessionContext, e.store.Conn, staged.previous.OID)
+	constraints, err := ddl.ReadConstraintSuspension(e.SessionContext, e.Store.Conn, staged.previous.OID)
 	if constraints.StartSQL == "" {
 		return "", err
 	}
@@ -121,7 +121,7 @@ func (e *ddlRunner) suspendConstraints(staged *refill, columns []string) (endSQL
 	if isExact, err := e.isRecreatedExactly(staged.previous.OID, constraints.StartSQL, newUnvalidatedRestoration(constraints.EndSQL, staged.previous.OID)); !isExact {
 		return "", err
 	}
-	if refusal, err := tryStatement(e.sessionContext, e.store.Conn, constraints.StartSQL); refusal != nil || err != nil {
+	if refusal, err := tryStatement(e.SessionContext, e.Store.Conn, constraints.StartSQL); refusal != nil || err != nil {
 		return "", err
 	}
 	return constraints.EndSQL, nil
@@ -142,7 +142,7 @@ func (e *ddlRunner) insertRefill(staged *refill) error {
 		if !staged.pairing.MayResetRetiredValues() {
 			return []string{staged.table.ConfineStatement(insertion, false)}
 		}
-		return target.Saver{SubscriptionID: int64(e.store.ID), ColumnTable: staged.previousName.Quote()}.ListWriteStatements(staged.table, insertion, target.SaveUnpaired)
+		return target.Saver{SubscriptionID: int64(e.Store.ID), ColumnTable: staged.previousName.Quote()}.ListWriteStatements(staged.table, insertion, target.SaveUnpaired)
 	}, staged.previousName.Quote(), staged.stagedName.Quote())
 	err := e.executeSQL("SELECT pgfanout.execute_bulk($1)", strings.Join(statements, ";"))
 	if raised := target.ConvertRaisedFailure(err); !errors.Is(err, raised) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -14,26 +15,26 @@ import (
 
 // objectRestorer creates the objects that repair SQL has dropped for a schema change that was then rolled back or skipped.
 type objectRestorer struct {
-	connector     *connector
+	connector     *connection.Connector
 	getAppliedLSN func() pg.LSN
 }
 
 // needsRestorer reports whether repair SQL has saved objects since startSchemaTasks, or since the restorer has finished.
 func (m *monitor) needsRestorer(ctx context.Context) (bool, error) {
-	if m.activity.hasRestorer.Load() {
+	if m.Activity.HasRestorer.Load() {
 		return false, nil
 	}
-	return (&store.Store{ID: m.store.ID, Conn: m.conn}).HasDroppedObjects(ctx)
+	return (&store.Store{ID: m.Store.ID, Conn: m.conn}).HasDroppedObjects(ctx)
 }
 
 // restoreObjects holds a connection until no object is left.
 func (r *objectRestorer) restoreObjects() error {
-	ctx := r.connector.ctx
-	conn, err := r.connector.joinSession("SET lock_timeout = 0")
+	ctx := r.connector.Ctx
+	conn, err := r.connector.JoinSession("SET lock_timeout = 0")
 	if err != nil {
 		return err
 	}
-	records := &store.Store{ID: r.connector.store.ID, Conn: conn}
+	records := &store.Store{ID: r.connector.Store.ID, Conn: conn}
 	for hasObjects := true; hasObjects && err == nil; {
 		err = cmp.Or(task.Sleep(ctx, pendingStatementInterval), pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return r.restoreAbandoned(ctx, records) }))
 		if err == nil {
@@ -42,7 +43,7 @@ func (r *objectRestorer) restoreObjects() error {
 	}
 	sqlconn.Close(conn)
 	if err == nil {
-		r.connector.activity.hasRestorer.Store(false)
+		r.connector.Activity.HasRestorer.Store(false)
 		<-ctx.Done()
 	}
 	return cmp.Or(err, ctx.Err())

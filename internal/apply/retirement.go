@@ -24,7 +24,7 @@ import (
 func (e tableClaimer) retireTable(table *ddl.Table, publisherOID pg.OID) error {
 	table.Ownership = store.Ownership{State: store.ObjectRetired, PublisherOID: publisherOID}
 	e.schema.hasRetiredTable = true
-	return e.store.RetireTable(e.sessionContext, table.OID, publisherOID)
+	return e.Store.RetireTable(e.SessionContext, table.OID, publisherOID)
 }
 
 // retireDepartedTable retires the table of a change that leaves the slice. One that is still retired has not been copied since its last departure.
@@ -38,20 +38,20 @@ func (e tableClaimer) retireDepartedTable(table *ddl.Table, change *schema.Table
 	if err := e.trackUnappliedChange(table, change.GetTableOID()); err != nil {
 		return err
 	}
-	return e.store.AddDeparture(e.sessionContext, table.OID, store.Departure{Version: change.Before})
+	return e.Store.AddDeparture(e.SessionContext, table.OID, store.Departure{Version: change.Before})
 }
 
 func (e tableClaimer) finishRetirements() error {
 	if !e.schema.hasRetiredTable {
 		return nil
 	}
-	return e.store.RecordRetirementWriters(e.sessionContext)
+	return e.Store.RecordRetirementWriters(e.SessionContext)
 }
 
 // checkReturningTables examines the subscription's tables that enter the slice again and await a copy, and their parents. It records
 // what that needs of those that leave. The results are for followMissedColumns.
 func (e tableClaimer) checkReturningTables() (missedChanges []*missedChange, err error) {
-	listEarlierTargets := sync.OnceValues(func() (map[schema.TableName]bool, error) { return e.listTargets(e.sessionContext, 0) })
+	listEarlierTargets := sync.OnceValues(func() (map[schema.TableName]bool, error) { return e.listTargets(e.SessionContext, 0) })
 	for _, change := range e.changes {
 		if change.After == nil {
 			if err := columnEditor(e).recordLastExpressions(change); err != nil {
@@ -100,17 +100,17 @@ func (e tableClaimer) checkReturningTables() (missedChanges []*missedChange, err
 
 // checkReturningTable retires a table that has missed its retirement, and refuses one whose copy would overwrite a subscriber-only column.
 func (e tableClaimer) checkReturningTable(change *schema.TableChange, table *ddl.Table, listEarlierTargets func() (map[schema.TableName]bool, error)) (err error) {
-	hasMissed, records := table.Ownership.IsOwned() && e.hasMissedRetirement(change, table), e.store
+	hasMissed, records := table.Ownership.IsOwned() && e.hasMissedRetirement(change, table), e.Store
 	// Release 0.2.0 recorded neither the publisher's OID nor a retirement.
 	if !hasMissed && table.Ownership == (store.Ownership{State: store.ObjectProvided}) {
 		if hasMissed, err = e.wasOutsideSlice(table, listEarlierTargets); err != nil {
 			return err
 		}
-		records = e.outerConnection.store // a Copy entry chooses its guards by the committed records
+		records = e.outerConnection.Store // a Copy entry chooses its guards by the committed records
 	}
 	if hasMissed {
 		table.Ownership = store.Ownership{State: store.ObjectRetired, PublisherOID: change.GetTableOID()}
-		if err = records.RetireTableAtUnknownTime(e.sessionContext, table.OID, change.GetTableOID()); err != nil {
+		if err = records.RetireTableAtUnknownTime(e.SessionContext, table.OID, change.GetTableOID()); err != nil {
 			return err
 		}
 	}
@@ -198,7 +198,7 @@ func (e tableClaimer) renewRetirements(oids []pg.OID) error {
 	for _, oid := range oids {
 		// hasLaterRows misses the rows of the current transaction until a later one has ended.
 		var mayBeRewritten bool
-		if err := e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1 AND relfilenode NOT IN (0, oid) AND age(xmin) <= 0)", oid).Scan(&mayBeRewritten); err != nil {
+		if err := e.Store.Conn.QueryRow(e.SessionContext, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1 AND relfilenode NOT IN (0, oid) AND age(xmin) <= 0)", oid).Scan(&mayBeRewritten); err != nil {
 			return err
 		}
 		if hasRows, err := e.hasLaterRows(oid); err != nil {
@@ -206,7 +206,7 @@ func (e tableClaimer) renewRetirements(oids []pg.OID) error {
 		} else if !hasRows && !mayBeRewritten {
 			continue
 		}
-		ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oid)
+		ownerships, err := e.Store.ReadOwnerships(e.SessionContext, store.ClassRelation, oid)
 		if err == nil {
 			err = e.retireTable(&ddl.Table{OID: oid}, ownerships[oid].PublisherOID)
 		}
@@ -226,13 +226,13 @@ func (e tableClaimer) requireNoLaterRows(table *ddl.Table) error {
 	if hasRows, err := e.hasLaterRows(table.OID); !hasRows {
 		return err
 	}
-	return copier.NewRetirementGuard(e.store.ID, table.OID, table.Name).Failure
+	return copier.NewRetirementGuard(e.Store.ID, table.OID, table.Name).Failure
 }
 
 // hasLaterRows returns false for a table that has been dropped.
 func (e tableClaimer) hasLaterRows(table pg.OID) (hasRows bool, err error) {
-	sql := fmt.Sprintf("SELECT CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = %d) THEN %s ELSE false END", table, e.store.ID.GetLaterRowsSQL(table))
-	err = e.store.Conn.QueryRow(e.sessionContext, sql, pgx.QueryExecModeExec).Scan(&hasRows)
+	sql := fmt.Sprintf("SELECT CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = %d) THEN %s ELSE false END", table, e.Store.ID.GetLaterRowsSQL(table))
+	err = e.Store.Conn.QueryRow(e.SessionContext, sql, pgx.QueryExecModeExec).Scan(&hasRows)
 	return hasRows, err
 }
 
@@ -247,15 +247,15 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 		return err
 	}
 	if e.mode == config.SchemaChangesAll {
-		return e.forgetDeparture(table.Ownership.PublisherOID)
+		return e.ForgetDeparture(table.Ownership.PublisherOID)
 	}
 	ownership := store.Ownership{State: store.ObjectRetired}
-	if e.mayGetPreparedRows[table.Ownership.PublisherOID] {
+	if e.MayGetPreparedRows[table.Ownership.PublisherOID] {
 		ownership.PublisherOID = table.Ownership.PublisherOID
 	} else if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
 		return err
 	}
-	if departure, err := e.store.ID.ReadDeparture(e.sessionContext, e.store.Conn, table.OID); departure.SavedColumns != nil || err != nil {
+	if departure, err := e.Store.ID.ReadDeparture(e.SessionContext, e.Store.Conn, table.OID); departure.SavedColumns != nil || err != nil {
 		return err
 	}
 	var name schema.TableName
@@ -267,7 +267,7 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 			return err
 		}
 	}
-	owned, err := target.LoadOwner(e.sessionContext, e.store.Conn, table.Name)
+	owned, err := target.LoadOwner(e.SessionContext, e.Store.Conn, table.Name)
 	if owned == nil {
 		return err
 	}
@@ -289,13 +289,13 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 		}
 	}
 	if err == nil {
-		err = e.store.AddDeparture(e.sessionContext, table.OID, store.Departure{SavedColumns: savedColumns})
+		err = e.Store.AddDeparture(e.SessionContext, table.OID, store.Departure{SavedColumns: savedColumns})
 	}
 	if err == nil && ownership.PublisherOID != 0 {
-		err = e.store.AddTables(e.sessionContext, name)
+		err = e.Store.AddTables(e.SessionContext, name)
 	}
 	if err != nil {
 		return err
 	}
-	return e.executeSQL(e.store.ID.GetOwnershipSQL(store.ClassRelation, name.Quote(), ownership))
+	return e.executeSQL(e.Store.ID.GetOwnershipSQL(store.ClassRelation, name.Quote(), ownership))
 }

@@ -3,6 +3,7 @@ package apply
 import (
 	"time"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
@@ -54,7 +55,7 @@ func (r *retryPolicy) getDelay() time.Duration {
 	}
 	backoff := r.last.endTime.Sub(r.firstFailureAt) / backoffDivisor
 	if r.last.state == protocol.StateLost || r.last.state == protocol.StateDisconnected && !r.isLooping() {
-		return min(max(backoff, minReconnectDelay), maxReconnectDelay)
+		return min(max(backoff, connection.MinReconnectDelay), connection.MaxReconnectDelay)
 	}
 	delay := min(max(backoff, minStopRetryDelay), maxStopRetryDelay)
 	if r.last.hasAdvanced {

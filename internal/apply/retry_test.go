@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
@@ -31,14 +32,14 @@ func TestRetryPolicy(t *testing.T) {
 		expectedDelay time.Duration
 		isLooping     bool
 	}{
-		"new outage":            {failedSession{state: protocol.StateDisconnected}, 3, minReconnectDelay, false},
-		"long outage":           {failedSession{state: protocol.StateDisconnected}, 100, maxReconnectDelay, false},
+		"new outage":            {failedSession{state: protocol.StateDisconnected}, 3, connection.MinReconnectDelay, false},
+		"long outage":           {failedSession{state: protocol.StateDisconnected}, 100, connection.MaxReconnectDelay, false},
 		"new conflict":          {failedSession{state: protocol.StateConflict, hadStream: true}, 3, minStopRetryDelay, false},
 		"old conflict":          {failedSession{state: protocol.StateConflict, hadStream: true}, 100, maxStopRetryDelay, false},
 		"error in each stream":  {failedSession{state: protocol.StateDisconnected, hadStream: true}, 30, minStopRetryDelay, true},
-		"burst of errors":       {failedSession{state: protocol.StateDisconnected, hadStream: true}, 3, minReconnectDelay, false},
-		"copy without a source": {failedSession{state: protocol.StateDisconnected, hadStream: true, isSourceUnavailable: true}, 100, maxReconnectDelay, false},
-		"errors with progress":  {failedSession{state: protocol.StateDisconnected, hadStream: true, hasAdvanced: true}, 100, minReconnectDelay, false},
+		"burst of errors":       {failedSession{state: protocol.StateDisconnected, hadStream: true}, 3, connection.MinReconnectDelay, false},
+		"copy without a source": {failedSession{state: protocol.StateDisconnected, hadStream: true, isSourceUnavailable: true}, 100, connection.MaxReconnectDelay, false},
+		"errors with progress":  {failedSession{state: protocol.StateDisconnected, hadStream: true, hasAdvanced: true}, 100, connection.MinReconnectDelay, false},
 	} {
 		policy := failRepeatedly(test.outcome, test.sessionCount)
 		if policy.getDelay() != test.expectedDelay || policy.isLooping() != test.isLooping {

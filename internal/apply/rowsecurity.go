@@ -42,7 +42,7 @@ WHERE coalesce((SELECT pg_catalog.bool_or(state = 'created') FROM pgfanout.owned
 
 // protectPartition keeps a query of the table name, or of its partitions, from bypassing the row security of parent and its ancestors.
 func (e partitionEditor) protectPartition(parent *ddl.Table, name schema.TableName) error {
-	rows, _ := e.store.Conn.Query(e.sessionContext, unprotectedTablesSQL, parent.OID, name.Quote(), e.store.ID) // CollectRows returns the error
+	rows, _ := e.Store.Conn.Query(e.SessionContext, unprotectedTablesSQL, parent.OID, name.Quote(), e.Store.ID) // CollectRows returns the error
 	names, err := pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
 	for index := 0; err == nil && index < len(names); index++ {
 		err = e.runSQL(ddl.GetInheritedRowSecuritySQL(names[index]))
@@ -54,19 +54,19 @@ func (e partitionEditor) protectPartition(parent *ddl.Table, name schema.TableNa
 // It does nothing if child has its row security from one of them.
 func (e partitionEditor) protectAncestors(parent, child *ddl.Table) error {
 	oids := append([]pg.OID{parent.OID}, parent.AncestorOIDs...)
-	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
+	ownerships, err := e.Store.ReadOwnerships(e.SessionContext, store.ClassRelation, oids...)
 	if err != nil {
 		return err
 	}
 	var isInherited bool
-	err = e.store.Conn.QueryRow(e.sessionContext, `SELECT EXISTS (SELECT FROM pg_catalog.pg_policy WHERE polrelid = $1 AND polname = $2)
+	err = e.Store.Conn.QueryRow(e.SessionContext, `SELECT EXISTS (SELECT FROM pg_catalog.pg_policy WHERE polrelid = $1 AND polname = $2)
 		AND EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY ($3) AND relrowsecurity)`, child.OID, ddl.InheritedPolicyName, oids).Scan(&isInherited)
 	if isInherited || err != nil {
 		return err
 	}
 	for _, oid := range slices.Backward(oids) {
 		var sql string
-		err = e.store.Conn.QueryRow(e.sessionContext, rowSecuritySQL, oid).Scan(&sql)
+		err = e.Store.Conn.QueryRow(e.SessionContext, rowSecuritySQL, oid).Scan(&sql)
 		if sql != "" && ownerships[oid].State != store.ObjectCreated {
 			return failure.New(failure.CodeSubscriberSchema, "it has row security, which a query on its new parent %s would bypass; "+
 				"give the parent row security and policies, or attach the table yourself", parent.Name).WithTable(child.Name).WithRepairSQL(sql)

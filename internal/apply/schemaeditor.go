@@ -38,7 +38,7 @@ func (e schemaEditor) applyChanges() error {
 	if err := e.readCatalog(); err != nil {
 		return err
 	}
-	convertedConstraints, err := e.catalog.ReadConvertedConstraints(e.sessionContext, e.store.Conn, e.changes)
+	convertedConstraints, err := e.catalog.ReadConvertedConstraints(e.SessionContext, e.Store.Conn, e.changes)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (e schemaEditor) applyChanges() error {
 		return err
 	}
 	if err := e.runOptional(func(g *ddl.Generator) {
-		g.Catalog.StoreID = e.store.ID
+		g.Catalog.StoreID = e.Store.ID
 		g.FollowConstraints(e.changes...)
 	}); err != nil {
 		return err
@@ -176,7 +176,7 @@ func (e schemaEditor) applyTableChange(change *schema.TableChange, allChanges []
 	isFullyPublished := change.IsFullyPublished // findOwnTable can change it
 	table, err := tableClaimer(e).findOwnTable(change)
 	if table != nil && err == nil && !isFullyPublished {
-		err = e.store.MarkPartiallyPublished(e.sessionContext, table.OID)
+		err = e.Store.MarkPartiallyPublished(e.SessionContext, table.OID)
 	}
 	if table == nil && existing != nil && err == nil { // the copy needs an operator's request, and repeats no step
 		return tableClaimer(e).claimReturningMembers(change, existing)

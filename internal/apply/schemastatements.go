@@ -123,7 +123,7 @@ func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 
 func (e *ddlRunner) dispatchStatement(statement ddl.Statement) error {
 	if statement.ConcurrentIndex != "" {
-		return e.store.AddPendingStatement(e.sessionContext, statement.ConcurrentIndex, statement.SQL)
+		return e.Store.AddPendingStatement(e.SessionContext, statement.ConcurrentIndex, statement.SQL)
 	}
 	if statement.NewTypes != nil {
 		if err := e.transferAlteredTable(statement.AlteredTable, statement.NewTypes); err != nil {
@@ -227,11 +227,11 @@ func (e *ddlRunner) executeWrite(table *ddl.Table, sql string) error {
 }
 
 func (e *ddlRunner) formatWrite(table *ddl.Table, sql string) (string, error) {
-	sql, err := target.ConfineWrite(e.sessionContext, e.store.Conn, table.Name, sql)
+	sql, err := target.ConfineWrite(e.SessionContext, e.Store.Conn, table.Name, sql)
 	return store.GetExecutionWithIdentitySQL(table.OID, sql), err
 }
 
 func (e *ddlRunner) executeSQL(sql string, arguments ...any) error {
-	_, err := e.store.Conn.Exec(e.sessionContext, sql, arguments...)
+	_, err := e.Store.Conn.Exec(e.SessionContext, sql, arguments...)
 	return err
 }

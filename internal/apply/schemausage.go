@@ -42,7 +42,7 @@ func (e *ddlRunner) grantSchemaUsage(table pg.OID, newTypes []string) error {
 		}
 	}
 	var sql string
-	if err := e.store.Conn.QueryRow(e.sessionContext, usageGrantsSQL, e.store.ID, nil, table, namespaces).Scan(&sql); sql == "" {
+	if err := e.Store.Conn.QueryRow(e.SessionContext, usageGrantsSQL, e.Store.ID, nil, table, namespaces).Scan(&sql); sql == "" {
 		return err
 	}
 	if callsFunctions, err := e.callsFunctions(table, newTypes); !callsFunctions || err != nil {
@@ -65,5 +65,5 @@ func (e *ddlRunner) callsFunctions(table pg.OID, newTypes []string) (bool, error
 	if err != nil {
 		return false, err
 	}
-	return target.CallsFunctions(e.sessionContext, e.store.Conn, name, newTypes)
+	return target.CallsFunctions(e.SessionContext, e.Store.Conn, name, newTypes)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/base/sqlconn"
 )
 
@@ -22,25 +23,25 @@ func (m *monitor) checkStall(ctx context.Context) error {
 	if !m.progress.isCopying() {
 		m.restarts.stagingSilenceCount = 0
 	}
-	var waiting []*stagingActivity
+	var waiting []*connection.StagingActivity
 	isStaging := map[int64]bool{}
-	streamAwaitCount := m.activity.awaitCount.Load()
-	for _, stored := range m.activity.stagingWriters.Range {
-		writer := stored.(*stagingActivity)
-		awaitCount := writer.awaitCount.Load()
-		isStaging[writer.pid] = true
+	streamAwaitCount := m.Activity.AwaitCount.Load()
+	for _, stored := range m.Activity.StagingWriters.Range {
+		writer := stored.(*connection.StagingActivity)
+		awaitCount := writer.AwaitCount.Load()
+		isStaging[writer.Pid] = true
 		streamAwaitCount -= awaitCount
-		if writer.silence.observeCounts(writer.responseCount.Load(), awaitCount) {
+		if writer.Silence.ObserveCounts(writer.ResponseCount.Load(), awaitCount) {
 			waiting = append(waiting, writer)
 		}
 	}
-	isStreamWaiting := m.silence.observeCounts(m.activity.responseCount.Load(), max(0, streamAwaitCount))
+	isStreamWaiting := m.silence.ObserveCounts(m.Activity.ResponseCount.Load(), max(0, streamAwaitCount))
 	if !isStreamWaiting && len(waiting) == 0 {
 		return nil
 	}
 	var workingPIDs []int64
 	var copiedSizes map[int64]int64
-	if err := sqlconn.QueryAsLogin(ctx, m.conn, workingPIDsSQL, m.activity.listWriterPIDs(), &workingPIDs, &copiedSizes); err != nil {
+	if err := sqlconn.QueryAsLogin(ctx, m.conn, workingPIDsSQL, m.Activity.ListWriterPIDs(), &workingPIDs, &copiedSizes); err != nil {
 		return err
 	}
 	for pid, size := range copiedSizes {
@@ -50,7 +51,7 @@ func (m *monitor) checkStall(ctx context.Context) error {
 	}
 	m.copiedSizes = copiedSizes
 	for _, writer := range waiting {
-		if err := writer.silence.recordCheck(slices.Contains(workingPIDs, writer.pid), &m.restarts.stagingSilenceCount); err != nil {
+		if err := writer.Silence.RecordCheck(slices.Contains(workingPIDs, writer.Pid), &m.restarts.stagingSilenceCount); err != nil {
 			return err
 		}
 	}
@@ -58,5 +59,5 @@ func (m *monitor) checkStall(ctx context.Context) error {
 		m.restarts.silenceLSN, m.restarts.silenceCount = lsn, 0
 	}
 	isStreamWorking := slices.ContainsFunc(workingPIDs, func(pid int64) bool { return !isStaging[pid] })
-	return m.silence.recordCheck(!isStreamWaiting || isStreamWorking, &m.restarts.silenceCount)
+	return m.silence.RecordCheck(!isStreamWaiting || isStreamWorking, &m.restarts.silenceCount)
 }

@@ -13,7 +13,7 @@ import (
 // no schema change that does so. It precedes the claims of the copy.
 func (b *tableBinder) checkCopiedTypes() error {
 	if b.getSettings().Generation == 0 { // no baseline is needed after a copy of all tables
-		if err := b.store.RecordPublisher(b.sessionContext, b.info.SystemID); err != nil {
+		if err := b.Store.RecordPublisher(b.SessionContext, b.info.SystemID); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -28,7 +29,7 @@ import (
 //
 // Only step 3 commits, so a wrong preview costs time and nothing else.
 type speculator struct {
-	connector  *connector
+	connector  *connection.Connector
 	relay      *relayClient
 	progress   *statusTracker
 	logger     *slog.Logger
@@ -46,7 +47,7 @@ type speculation struct {
 	stopWriting context.CancelFunc
 	stopped     chan struct{} // closed when the fields below are final
 
-	activity activity
+	activity connection.Activity
 	writer   *target.Writer // nil unless the transaction is open and idle
 	tables   map[schema.TableID]*target.Table
 	written  rowDigest
@@ -88,7 +89,7 @@ func (s *speculator) followPreviews() {
 	var triedXIDs []pg.XID
 	for {
 		select {
-		case <-s.connector.ctx.Done():
+		case <-s.connector.Ctx.Done():
 			return
 		case xids := <-s.relay.previewXIDs:
 			triedXIDs = slices.DeleteFunc(triedXIDs, func(xid pg.XID) bool { return !slices.Contains(xids, xid) })
@@ -109,7 +110,7 @@ func (s *speculator) takeSpeculation(next order.Entry) *speculation {
 	taken.stopWriting()
 	select {
 	case <-taken.stopped:
-	case <-time.After(stallTimeout):
+	case <-time.After(connection.StallTimeout):
 		s.endSession(errSpeculationSilent) // the next session terminates the backend, which holds row locks
 		<-taken.stopped
 	}
@@ -117,12 +118,12 @@ func (s *speculator) takeSpeculation(next order.Entry) *speculation {
 		taken.disconnect(nil)
 		return nil
 	}
-	for pid := range taken.activity.writerPIDs.Range {
-		s.connector.activity.writerPIDs.Store(pid, true)
-		s.connector.activity.backendPIDs.Store(pid, true)
+	for pid := range taken.activity.WriterPIDs.Range {
+		s.connector.Activity.WriterPIDs.Store(pid, true)
+		s.connector.Activity.BackendPIDs.Store(pid, true)
 		context.AfterFunc(taken.ctx, func() {
-			s.connector.activity.writerPIDs.Delete(pid)
-			s.connector.activity.backendPIDs.Delete(pid)
+			s.connector.Activity.WriterPIDs.Delete(pid)
+			s.connector.Activity.BackendPIDs.Delete(pid)
 		})
 	}
 	s.logger.Info("continuing a transaction that was written ahead of its commit", "lsn", next.Header.LSN, "row_count", taken.written.count)

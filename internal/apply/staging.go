@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
@@ -44,7 +45,7 @@ const stagingSettings = "SET synchronous_commit = off; SET session_replication_r
 
 // stagingLoader does a session's work on staging tables. It implements copier.Subscriber.
 type stagingLoader struct {
-	*connector
+	*connection.Connector
 	relay              *relayClient
 	progress           *statusTracker
 	logger             *slog.Logger
@@ -53,33 +54,33 @@ type stagingLoader struct {
 }
 
 func (s *stagingLoader) OpenWriter() (*target.Writer, error) {
-	writer, pid, err := s.connectWriter()
+	writer, pid, err := s.ConnectWriter()
 	if err != nil {
 		return nil, err
 	}
-	own := &stagingActivity{pid: int64(pid)}
-	s.activity.stagingWriters.Store(writer, own)
-	writer.Conn.OnProgress = func() { own.responseCount.Add(1) }
+	own := &connection.StagingActivity{Pid: int64(pid)}
+	s.Activity.StagingWriters.Store(writer, own)
+	writer.Conn.OnProgress = func() { own.ResponseCount.Add(1) }
 	return writer, nil
 }
 
 func (s *stagingLoader) StartWait(writer *target.Writer) func() {
-	stored, _ := s.activity.stagingWriters.Load(writer)
-	own := stored.(*stagingActivity)
-	own.awaitCount.Add(1)
-	s.activity.awaitCount.Add(1)
+	stored, _ := s.Activity.StagingWriters.Load(writer)
+	own := stored.(*connection.StagingActivity)
+	own.AwaitCount.Add(1)
+	s.Activity.AwaitCount.Add(1)
 	return func() {
-		s.activity.awaitCount.Add(-1)
-		own.awaitCount.Add(-1)
-		own.responseCount.Add(1)
+		s.Activity.AwaitCount.Add(-1)
+		own.AwaitCount.Add(-1)
+		own.ResponseCount.Add(1)
 	}
 }
 
 // stageTables stores its result in attempt, and returns a restart.
 func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
-	conn, err := s.joinSession(stagingSettings)
+	conn, err := s.JoinSession(stagingSettings)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
-		_, err = s.openWriter() // names the remedy
+		_, err = s.OpenWriter() // names the remedy
 	}
 	if conn == nil {
 		return cmp.Or(err, order.NewRestart("staging has no connection"))
@@ -91,7 +92,7 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 	}
 	isInitial := s.settings.Generation == 0
 	isRequested := func(name schema.TableName) bool {
-		return isInitial && s.store.MayReplaceRows ||
+		return isInitial && s.Store.MayReplaceRows ||
 			slices.ContainsFunc(s.settings.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name && pending.IsRequested })
 	}
 	var previous *copier.Result
@@ -102,22 +103,22 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		s.progress.copy.ForgetRestarts()
 		attempt.phase = copyRefreshing
 	}
-	staged, err := copier.Load(s.ctx, copier.Options{
-		Subscription: s.subscription.Name, Client: s.relay.getClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.copy,
+	staged, err := copier.Load(s.Ctx, copier.Options{
+		Subscription: s.Subscription.Name, Client: s.relay.getClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.copy,
 		Policy: copier.Policy{
-			StoreID: s.store.ID, IsInitial: isInitial, IsRequested: isRequested,
-			KeepsPartitions: s.subscription.KeepsPartitions(), DropsTables: s.subscription.GetSchemaChanges() == config.SchemaChangesAll,
+			StoreID: s.Store.ID, IsInitial: isInitial, IsRequested: isRequested,
+			KeepsPartitions: s.Subscription.KeepsPartitions(), DropsTables: s.Subscription.GetSchemaChanges() == config.SchemaChangesAll,
 		},
 		IsHeld:             s.settings.IsHeld(),
-		MaxConnectionCount: min(s.maxConnectionCount, cmp.Or(s.subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
-		FollowsSchema:      s.subscription.GetSchemaChanges() != config.SchemaChangesNone,
+		MaxConnectionCount: min(s.maxConnectionCount, cmp.Or(s.Subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
+		FollowsSchema:      s.Subscription.GetSchemaChanges() != config.SchemaChangesNone,
 		OnAccepted: func() {
 			// A rejection of the Copy entry is reported until one commits.
 			if !attempt.hasEntryFailed && !attempt.wasSwitchRefused {
 				s.progress.clearCopyProblem()
 			}
 		},
-		MaxBytesPerSecond: int64(s.subscription.MaxCopyRate), Previous: previous, NeedsNewSnapshot: attempt.phase == copyReloading,
+		MaxBytesPerSecond: int64(s.Subscription.MaxCopyRate), Previous: previous, NeedsNewSnapshot: attempt.phase == copyReloading,
 	})
 	if pause, needsPause := errors.AsType[*copier.PauseError](err); needsPause {
 		s.logger.Warn("the stream pauses for a copy that DDL keeps restarting", "table", pause.Table)
@@ -125,7 +126,7 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		attempt.pausingTable = pause.Table
 		return order.NewRestart("the stream pauses for the copy of table %s", pause.Table)
 	}
-	if len(s.activity.lockCancellation.listBlockers(err)) == 0 {
+	if len(s.Activity.LockCancellation.ListBlockers(err)) == 0 {
 		attempt.lockConflictCount = 0
 	} else if attempt.lockConflictCount++; attempt.lockConflictCount <= maxStagingConflictCount {
 		return order.NewBoundedRestart("a prepared transaction locks a staged table")
@@ -155,19 +156,19 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 // dropStaging removes the staging tables of a copy that has committed. If an event trigger or a lock prevents
 // that, the stream continues.
 func (s *stagingLoader) dropStaging() error {
-	conn, err := s.joinSession(stagingSettings)
+	conn, err := s.JoinSession(stagingSettings)
 	if err != nil {
 		return err
 	}
 	defer sqlconn.Close(conn)
 	defer s.progress.hasManyStagingTables.Store(false)
 	for delay := time.Second; ; delay = min(2*delay, time.Hour) {
-		if err = s.store.ID.DropAllStaging(s.ctx, conn); !sessionerror.IsRejection(err) {
+		if err = s.Store.ID.DropAllStaging(s.Ctx, conn); !sessionerror.IsRejection(err) {
 			return err
 		}
 		s.progress.hasManyStagingTables.Store(false)
 		s.logger.Warn("cannot drop the staging tables of a committed copy", "error", sessionerror.DescribeCause(err), "retry_delay", delay)
-		if task.Sleep(s.ctx, delay) != nil {
+		if task.Sleep(s.Ctx, delay) != nil {
 			return nil
 		}
 	}
@@ -178,7 +179,7 @@ func (s *stagingLoader) awaitPendingChange() error {
 	for {
 		select {
 		case <-s.progress.settingsApplied:
-		case <-s.ctx.Done():
+		case <-s.Ctx.Done():
 			return nil
 		}
 		if applied := s.progress.getSettings(); !hasSamePendingCopies(&applied, &s.settings) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -39,7 +40,7 @@ var longStatementSQL = fmt.Sprintf(`SELECT coalesce((SELECT pg_catalog.format('p
 type stallWatcher struct {
 	subscription *config.Subscription
 	progress     *statusTracker
-	activity     *activity
+	activity     *connection.Activity
 
 	conn *pgx.Conn
 	// standbyWaiters is the last result of standbyWaitSQL. Without track_activities, the server has no start time of a wait.
@@ -57,7 +58,7 @@ func (w *stallWatcher) watchProgress(ctx context.Context) {
 	advancedAt := time.Now()
 	var lastResponseCount int64
 	for task.Sleep(ctx, stallCheckInterval) == nil {
-		if count := w.activity.responseCount.Load(); count != lastResponseCount {
+		if count := w.activity.ResponseCount.Load(); count != lastResponseCount {
 			lastResponseCount = count
 			w.lockWaitSamples = 0
 		}
@@ -84,7 +85,7 @@ func (w *stallWatcher) readStall(ctx context.Context) (cause *failure.Error, lon
 	ctx, cancel := context.WithTimeout(ctx, stallReportDelay)
 	defer cancel()
 	if cause, err = w.readCause(ctx); cause == nil && err == nil {
-		err = sqlconn.QueryAsLogin(ctx, w.conn, longStatementSQL, w.activity.listWriterPIDs(), &longStatement)
+		err = sqlconn.QueryAsLogin(ctx, w.conn, longStatementSQL, w.activity.ListWriterPIDs(), &longStatement)
 	}
 	return cause, longStatement, err
 }
@@ -92,7 +93,7 @@ func (w *stallWatcher) readStall(ctx context.Context) (cause *failure.Error, lon
 // readCause returns nil if no backend of the session waits for anything else.
 func (w *stallWatcher) readCause(ctx context.Context) (*failure.Error, error) {
 	if w.conn == nil {
-		conn, err := connectSubscriber(ctx, w.subscription)
+		conn, err := connection.ConnectSubscriber(ctx, w.subscription)
 		if err != nil {
 			return nil, err
 		}
@@ -101,7 +102,7 @@ func (w *stallWatcher) readCause(ctx context.Context) (*failure.Error, error) {
 	var standbyNames string
 	earlierWaiters := w.standbyWaiters
 	w.standbyWaiters = nil
-	graph := waitGraph{ownPIDs: w.activity.listBackendPIDs()}
+	graph := waitGraph{ownPIDs: w.activity.ListBackendPIDs()}
 	err := sqlconn.QueryAsLogin(ctx, w.conn, standbyWaitSQL, graph.ownPIDs, &standbyNames, &w.standbyWaiters)
 	if err != nil {
 		return nil, err

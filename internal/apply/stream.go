@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 )
@@ -66,7 +67,7 @@ func (r *streamReader) receiveBuffers(ctx context.Context, stream *protocol.Stre
 		}
 		observe(buffer)
 		isLarge := len(buffer) > maxQueuedBufferSize
-		sendValue(ctx, r.buffers, buffer)
+		connection.SendValue(ctx, r.buffers, buffer)
 		if isLarge {
 			select {
 			case <-r.largeBufferRead:

@@ -128,7 +128,7 @@ func (e tableNamer) retireTables() error {
 		case change.IsFullyPublished:
 			e.schema.omitConstraints(table.Name)
 			if table.PartitionStrategy != 0 {
-				if hasLocalPartition, err := e.store.HasLocalPartition(e.sessionContext, table.OID); err != nil {
+				if hasLocalPartition, err := e.Store.HasLocalPartition(e.SessionContext, table.OID); err != nil {
 					return err
 				} else if hasLocalPartition {
 					continue
@@ -178,7 +178,7 @@ func (e tableNamer) isKeptByParent(table *ddl.Table) (bool, error) {
 	}) {
 		return true, nil
 	}
-	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, table.AncestorOIDs...)
+	ownerships, err := e.Store.ReadOwnerships(e.SessionContext, store.ClassRelation, table.AncestorOIDs...)
 	return e.hasRemainingParent(table) || slices.ContainsFunc(table.AncestorOIDs, func(oid pg.OID) bool {
 		return ownerships[oid].IsOwned() && !slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool {
 			return change.After == nil && change.GetTableOID() == ownerships[oid].PublisherOID
@@ -264,7 +264,7 @@ func (e tableNamer) canRenameOver(change *schema.TableChange, occupant, renamed 
 	if renamed == nil || e.header.Kind != entry.Copy || !slices.Contains(e.intersectedTables, change.GetTableOID()) || occupant.HasLocalStructure(change) {
 		return false, nil
 	}
-	err = e.store.Conn.QueryRow(e.sessionContext, `SELECT renamed.relowner = occupant.relowner AND coalesce(renamed.relacl, '{}') @> coalesce(occupant.relacl, '{}')
+	err = e.Store.Conn.QueryRow(e.SessionContext, `SELECT renamed.relowner = occupant.relowner AND coalesce(renamed.relacl, '{}') @> coalesce(occupant.relacl, '{}')
 			AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal) AND NOT `+hasColumnGrantSQL+`
 		FROM pg_class occupant, pg_class renamed WHERE occupant.oid = $1 AND renamed.oid = $2`, occupant.OID, renamed.OID).Scan(&canRename)
 	return canRename, err
@@ -376,7 +376,7 @@ SELECT coalesce((SELECT min(description) FROM dependents), ''), coalesce((SELECT
 FROM pg_class WHERE oid = $1`
 
 func (e tableNamer) readUsage(table pg.OID) (tableUsage, error) {
-	rows, _ := e.store.Conn.Query(e.sessionContext, tableUsageSQL, table) // CollectOneRow returns the error
+	rows, _ := e.Store.Conn.Query(e.SessionContext, tableUsageSQL, table) // CollectOneRow returns the error
 	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[tableUsage])
 }
 
@@ -396,7 +396,7 @@ func (e tableNamer) releaseName(table *ddl.Table) error {
 	if err = tableClaimer(e).recordOwnership(table, store.ObjectRetired, table.Ownership.PublisherOID); err != nil {
 		return err
 	}
-	if err = e.store.RecordRelease(e.sessionContext, table.OID); err != nil {
+	if err = e.Store.RecordRelease(e.SessionContext, table.OID); err != nil {
 		return err
 	}
 	return e.runRequired(func(g *ddl.Generator) { g.ReleaseName(table) })
@@ -422,7 +422,7 @@ func getNameReleaseSQL(table *ddl.Table) string {
 
 // findNameOccupant returns TABLE or TYPE, the kind by which ALTER addresses an object that prevents a new table, or "".
 func (e tableNamer) findNameOccupant(name schema.TableName) (kind string, err error) {
-	err = e.store.Conn.QueryRow(e.sessionContext, `SELECT coalesce(
+	err = e.Store.Conn.QueryRow(e.SessionContext, `SELECT coalesce(
 		(SELECT 'TABLE' FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE (nspname, relname) = ($1, $2) AND relkind <> 'c'),
 		(SELECT 'TYPE' FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE (nspname, typname) = ($1, $2) AND typelem = 0), '')`,
 		name.Namespace, name.Name).Scan(&kind)

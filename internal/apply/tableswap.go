@@ -27,7 +27,7 @@ func (e tableNamer) recordFormerNames() error {
 		}
 		usage, err := e.readUsage(table.OID)
 		if usage.Reader != "" {
-			err = e.store.RecordFormerName(e.sessionContext, table.OID, store.Ownership{State: table.Ownership.State, PublisherOID: change.GetTableOID()}, table.Name)
+			err = e.Store.RecordFormerName(e.SessionContext, table.OID, store.Ownership{State: table.Ownership.State, PublisherOID: change.GetTableOID()}, table.Name)
 		}
 		if err != nil {
 			return err
@@ -45,7 +45,7 @@ func (e tableNamer) requireNoStaleReaders() error {
 			continue
 		}
 		name := change.After.Table.Name
-		holders, err := e.store.ListFormerHolders(e.sessionContext, name, change.GetTableOID())
+		holders, err := e.Store.ListFormerHolders(e.SessionContext, name, change.GetTableOID())
 		if err != nil {
 			return err
 		}
@@ -55,7 +55,7 @@ func (e tableNamer) requireNoStaleReaders() error {
 				return err
 			}
 			if usage.Reader != "" {
-				repair = append(repair, ddl.Statement{SQL: e.store.ID.GetFormerNameResetSQL(name)})
+				repair = append(repair, ddl.Statement{SQL: e.Store.ID.GetFormerNameResetSQL(name)})
 				refusal = cmp.Or(refusal, newFollowingDependentError(name, usage.Reader))
 			}
 		}

@@ -70,7 +70,7 @@ func (b *batchTransaction) describeFailure(err error) error {
 type prepareTransaction struct {
 	plannedRows
 	header           entry.Header
-	lastDepartureLSN pg.LSN // see controlConnection
+	lastDepartureLSN pg.LSN // see connection.Control
 }
 
 func (p *prepareTransaction) queueFirstStatement(conn *pipeline.Conn, id store.ID) {

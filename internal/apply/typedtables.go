@@ -23,7 +23,7 @@ func (e *ddlRunner) requireNoTypedTable() error {
 			}
 		}
 	}
-	err := e.store.Conn.QueryRow(e.sessionContext, `SELECT ARRAY(SELECT DISTINCT format('ALTER TABLE %s NOT OF', name) FROM unnest($1::text[]) name
+	err := e.Store.Conn.QueryRow(e.SessionContext, `SELECT ARRAY(SELECT DISTINCT format('ALTER TABLE %s NOT OF', name) FROM unnest($1::text[]) name
 		JOIN pg_class ON oid = to_regclass(name) WHERE reloftype <> 0)`, names).Scan(&statements)
 	if len(statements) == 0 {
 		return err

@@ -24,10 +24,10 @@ func (e *ddlRunner) bindTypes(catalog *ddl.Catalog) error {
 	}
 	// Under schema_changes = "none" the operator replaces types, so only their names count.
 	if publisherOIDs := ddl.ListTypeOIDs(e.changes); e.mode != config.SchemaChangesNone && len(oids)+len(publisherOIDs) > 0 {
-		catalog.StoreID = e.store.ID
-		records, err := e.store.ReadTypeRecords(e.sessionContext, oids, publisherOIDs)
+		catalog.StoreID = e.Store.ID
+		records, err := e.Store.ReadTypeRecords(e.SessionContext, oids, publisherOIDs)
 		if err == nil {
-			err = catalog.AddTypeRecords(e.sessionContext, e.store.Conn, records)
+			err = catalog.AddTypeRecords(e.SessionContext, e.Store.Conn, records)
 		}
 		if err != nil {
 			return err
@@ -91,14 +91,14 @@ func (e *ddlRunner) requireOwnTypes(generator *ddl.Generator) error {
 	handover := store.Ownership{State: store.ObjectProvided, PublisherOID: local.Ownership.PublisherOID}
 	return failure.New(failure.CodeSubscriberSchema, "the publisher's type %s differs from the subscriber's own type of that name, which other tables use; "+
 		"make the same change on the subscriber, or hand the type to the subscription", local.Name).
-		WithRepairSQL(e.store.ID.GetOwnershipSQL(store.ClassType, local.Name.Quote(), handover))
+		WithRepairSQL(e.Store.ID.GetOwnershipSQL(store.ClassType, local.Name.Quote(), handover))
 }
 
 // requireUnsharedTypes refuses statements that would change the values of others. Each subscription has its own position, so
 // none of them can rename a label for all.
 func (e *ddlRunner) requireUnsharedTypes(generator *ddl.Generator) error {
 	for _, relabeled := range slices.Concat(generator.RelabeledTypes, generator.TypesWithRenamedFields) {
-		if names, err := e.store.ListTypeWriters(e.sessionContext, relabeled.OID); err != nil {
+		if names, err := e.Store.ListTypeWriters(e.SessionContext, relabeled.OID); err != nil {
 			return err
 		} else if len(names) > 0 {
 			return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed a label or a field of type %s, whose values the subscriptions %q also write; "+
@@ -112,7 +112,7 @@ func (e *ddlRunner) requireUnsharedTypes(generator *ddl.Generator) error {
 		}
 	}
 	for _, reduced := range generator.ReducedTypes {
-		if columns, err := e.store.ListForeignColumns(e.sessionContext, reduced.OID); err != nil {
+		if columns, err := e.Store.ListForeignColumns(e.SessionContext, reduced.OID); err != nil {
 			return err
 		} else if len(columns) > 0 {
 			return failure.New(failure.CodeSubscriberSchema, "the publisher has dropped a field of type %s, which would also erase it in: %s; "+
@@ -125,7 +125,7 @@ func (e *ddlRunner) requireUnsharedTypes(generator *ddl.Generator) error {
 
 // requireSourceType refuses to rename a label in a replicated column that has another type on the publisher.
 func (e *ddlRunner) requireSourceType(relabeled *ddl.Type, generator *ddl.Generator) error {
-	users, err := e.store.ListTypeUsers(e.sessionContext, relabeled.OID)
+	users, err := e.Store.ListTypeUsers(e.SessionContext, relabeled.OID)
 	isFollowing := map[string]bool{}
 	for _, user := range users {
 		isFollowing[user.Description] = isFollowing[user.Description] || ddl.HasSourceType(e.messageChanges, relabeled, user)

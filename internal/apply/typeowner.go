@@ -34,10 +34,10 @@ const transferableTreeSQL = `WITH tree AS (SELECT * FROM pg_class WHERE oid = AN
 // ownedTable is 0 unless the role could also have received the rows by creating the table itself (store.Store.IsOwnerTrusted).
 func (e *ddlRunner) findTypeOwner(name schema.TableName, typeNames []string) (owner string, ownedTable pg.OID, err error) {
 	var table pg.OID
-	if err = e.store.Conn.QueryRow(e.sessionContext, "SELECT $1::text::regclass::oid", name.Quote()).Scan(&table); err != nil {
+	if err = e.Store.Conn.QueryRow(e.SessionContext, "SELECT $1::text::regclass::oid", name.Quote()).Scan(&table); err != nil {
 		return "", 0, err
 	}
-	if owner, err = target.FindTypeOwner(e.sessionContext, e.store.Conn, table, typeNames); owner == "" {
+	if owner, err = target.FindTypeOwner(e.SessionContext, e.Store.Conn, table, typeNames); owner == "" {
 		return "", 0, err
 	}
 	var handedNames []string
@@ -46,7 +46,7 @@ func (e *ddlRunner) findTypeOwner(name schema.TableName, typeNames []string) (ow
 			handedNames = append(handedNames, change.After.Table.Name.Quote())
 		}
 	}
-	if err = e.store.Conn.QueryRow(e.sessionContext, ownedTableSQL, e.store.ID, owner, name.Namespace, handedNames).Scan(&ownedTable); errors.Is(err, pgx.ErrNoRows) {
+	if err = e.Store.Conn.QueryRow(e.SessionContext, ownedTableSQL, e.Store.ID, owner, name.Namespace, handedNames).Scan(&ownedTable); errors.Is(err, pgx.ErrNoRows) {
 		err = nil
 	}
 	return owner, ownedTable, err
@@ -102,8 +102,8 @@ func (e *ddlRunner) transferAlteredTable(table pg.OID, typeNames []string) error
 	}
 	var members []pg.OID
 	var isReadable bool
-	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT ARRAY("+transferableTreeSQL+"), has_table_privilege($3::text::name, $2::oid, 'SELECT')",
-		e.store.ID, table, owner, publishedNames).Scan(&members, &isReadable)
+	err = e.Store.Conn.QueryRow(e.SessionContext, "SELECT ARRAY("+transferableTreeSQL+"), has_table_privilege($3::text::name, $2::oid, 'SELECT')",
+		e.Store.ID, table, owner, publishedNames).Scan(&members, &isReadable)
 	if len(members) == 0 {
 		return err
 	}
@@ -139,7 +139,7 @@ func (e *ddlRunner) needsBaseType(statement ddl.Statement) (bool, error) {
 	if statement.WithoutDomains == nil {
 		return false, nil
 	}
-	if owner, err := target.FindTypeOwner(e.sessionContext, e.store.Conn, statement.AlteredTable, statement.NewTypes); owner == "" {
+	if owner, err := target.FindTypeOwner(e.SessionContext, e.Store.Conn, statement.AlteredTable, statement.NewTypes); owner == "" {
 		return false, err
 	}
 	_, err := e.loadOwnerForTypes(statement)

@@ -135,7 +135,7 @@ func (e partitionEditor) claimAncestors(parent *parentTable) error {
 	if table == nil {
 		return err
 	}
-	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, table.AncestorOIDs...)
+	ownerships, err := e.Store.ReadOwnerships(e.SessionContext, store.ClassRelation, table.AncestorOIDs...)
 	for oid, ownership := range ownerships {
 		if err == nil && ownership.State == store.ObjectRetired && slices.Contains(expectedOIDs, ownership.PublisherOID) {
 			err = tableClaimer(e).recordClaim(&ddl.Table{OID: oid}, ownership.PublisherOID)
@@ -146,7 +146,7 @@ func (e partitionEditor) claimAncestors(parent *parentTable) error {
 
 // restoreAttachment gives table its former parent and bound, if it still has that parent on the publisher.
 func (e partitionEditor) restoreAttachment(table *ddl.Table) (isAttached bool, err error) {
-	attachment, err := e.store.ReadFormerAttachment(e.sessionContext, table.OID)
+	attachment, err := e.Store.ReadFormerAttachment(e.SessionContext, table.OID)
 	if attachment.ParentOID == 0 {
 		return false, err
 	}

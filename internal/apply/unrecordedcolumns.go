@@ -91,7 +91,7 @@ func (e columnEditor) recordTableColumns(change *schema.TableChange) error {
 		return err
 	}
 	if numbers := table.ListUnrecordedColumns(change, e.mode != config.SchemaChangesNone); len(numbers) > 0 {
-		if err := typeEditor(e).commitSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers)); err != nil {
+		if err := typeEditor(e).commitSQL(e.Store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers)); err != nil {
 			return err
 		}
 		tables, err := e.readTables(name) // that statement can add a marker
@@ -120,5 +120,5 @@ func (e columnEditor) hasAmbiguousRenames(change *schema.TableChange, table *ddl
 	if lastNumber == 0 {
 		return false, nil
 	}
-	return e.store.IsMatchedByName(e.sessionContext, store.ColumnID{Table: table.OID, Number: lastNumber})
+	return e.Store.IsMatchedByName(e.SessionContext, store.ColumnID{Table: table.OID, Number: lastNumber})
 }

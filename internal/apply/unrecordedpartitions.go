@@ -16,19 +16,19 @@ import (
 
 // classifyPartitions precedes the session's first entry, so that the rows are those at the position of state. The fileChecker continues it.
 func (s *session) classifyPartitions(ctx context.Context, state *order.State) error {
-	if err := store.RegisterRestoredPartitions(ctx, s.control.store.Conn); err != nil {
+	if err := store.RegisterRestoredPartitions(ctx, s.control.Store.Conn); err != nil {
 		return err
 	}
 	if err := s.excludeLocalPartitions(ctx, state); err != nil {
 		return err
 	}
 	s.files.mayClassifyPartitions = true
-	return s.control.store.ID.ClassifyUnrecordedPartitions(ctx, s.control.store.Conn)
+	return s.control.Store.ID.ClassifyUnrecordedPartitions(ctx, s.control.Store.Conn)
 }
 
 // excludeLocalPartitions keeps the unrecorded leaves with rows outside the publisher's bounds from being accepted.
 func (s *session) excludeLocalPartitions(ctx context.Context, state *order.State) error {
-	id, conn := s.control.store.ID, s.control.store.Conn
+	id, conn := s.control.Store.ID, s.control.Store.Conn
 	roots, err := id.ListUnrecordedRoots(ctx, conn)
 	if len(roots) == 0 || state.Generation == 0 {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
@@ -31,9 +32,9 @@ type sentRun struct {
 	statementCounts []int
 }
 
-func startWorker(group *taskGroup, id store.ID, openWriter func() (*target.Writer, error), completeRun func(schedule.WorkerID)) *worker {
+func startWorker(group *connection.TaskGroup, id store.ID, openWriter func() (*target.Writer, error), completeRun func(schedule.WorkerID)) *worker {
 	w := &worker{runs: make(chan schedule.Run, 3*maxBatchCount), idleWriter: make(chan *target.Writer)}
-	group.startTask(func() error {
+	group.StartTask(func() error {
 		writer, err := openWriter()
 		if err != nil {
 			return err
@@ -41,7 +42,7 @@ func startWorker(group *taskGroup, id store.ID, openWriter func() (*target.Write
 		sent := make(chan sentRun, maxBatchCount)
 		defer close(sent)
 		completions := make(chan struct{}, 1)
-		group.startTask(func() error {
+		group.StartTask(func() error {
 			return receiveResults(writer.Conn, sent, func(id schedule.WorkerID) {
 				if writer.Conn.IsPooled {
 					completions <- struct{}{}
@@ -49,7 +50,7 @@ func startWorker(group *taskGroup, id store.ID, openWriter func() (*target.Write
 				completeRun(id)
 			})
 		})
-		return w.sendRuns(group.ctx, newStepEncoder(writer, id), sent, completions)
+		return w.sendRuns(group.Ctx, newStepEncoder(writer, id), sent, completions)
 	})
 	return w
 }
@@ -62,7 +63,7 @@ func (w *worker) sendRuns(ctx context.Context, encoder *stepEncoder, sent chan<-
 			if err != nil {
 				return err
 			}
-			sendValue(ctx, sent, sentRun{Run: run, statementCounts: statementCounts})
+			connection.SendValue(ctx, sent, sentRun{Run: run, statementCounts: statementCounts})
 			encoder.writer.Conn.SendSync()
 			if encoder.writer.Conn.IsPooled {
 				select {

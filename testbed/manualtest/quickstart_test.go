@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/config"
 	"pgfanout/internal/decode"
 	"pgfanout/testbed/pgserver"
@@ -147,7 +148,7 @@ func TestDocumentedDefaults(t *testing.T) {
 	for _, expected := range []string{
 		fmt.Sprintf("| `max_slot_lag` | `%q` |", config.DefaultMaxSlotLag),
 		fmt.Sprintf("| `buffer_size` | `%q` |", config.ByteSize(decode.DefaultBufferSize)),
-		fmt.Sprintf("| `max_connections` | `%d` |", apply.DefaultMaxConnections),
+		fmt.Sprintf("| `max_connections` | `%d` |", connection.DefaultMaxConnections),
 		fmt.Sprintf("The applier uses up to %d more", apply.ExtraConnectionCount),
 	} {
 		if !strings.Contains(page, expected) {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/config"
 	"pgfanout/internal/publication"
@@ -23,7 +24,7 @@ type subscriber struct {
 }
 
 func (s *subscriber) countConnections() int {
-	return cmp.Or(s.MaxConnections, apply.DefaultMaxConnections) + apply.ExtraConnectionCount
+	return cmp.Or(s.MaxConnections, connection.DefaultMaxConnections) + apply.ExtraConnectionCount
 }
 
 func (c *checker) checkSubscription(ctx context.Context, subscription *config.Subscription) (summary string, err error) {

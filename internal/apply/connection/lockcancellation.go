@@ -1,4 +1,4 @@
-package apply
+package connection
 
 import (
 	"context"
@@ -19,7 +19,7 @@ type lockCancellation struct {
 	blockingLSNs []pg.LSN // of the subscription's prepared transactions that caused the last cancellation
 }
 
-func (c *lockCancellation) cancelWaits(ctx context.Context, conn *pgx.Conn, waits []*store.LockWait, blockingLSNs []pg.LSN) error {
+func (c *lockCancellation) CancelWaits(ctx context.Context, conn *pgx.Conn, waits []*store.LockWait, blockingLSNs []pg.LSN) error {
 	c.mutex.Lock()
 	c.hasCanceled = true
 	c.blockingLSNs = blockingLSNs
@@ -31,8 +31,8 @@ func (c *lockCancellation) cancelWaits(ctx context.Context, conn *pgx.Conn, wait
 	return sqlconn.QueryAsLogin(ctx, conn, "SELECT count(pg_catalog.pg_cancel_backend(pid)) FROM pg_catalog.unnest($1::int4[]) pid WHERE pg_catalog.pg_blocking_pids(pid) <> '{}'", pids, nil)
 }
 
-// listBlockers returns the subscription's prepared transactions that have caused err.
-func (c *lockCancellation) listBlockers(err error) []pg.LSN {
+// ListBlockers returns the subscription's prepared transactions that have caused err.
+func (c *lockCancellation) ListBlockers(err error) []pg.LSN {
 	if !sqlconn.HasErrorCode(err, codeQueryCanceled, sqlconn.CodeLockNotAvailable) {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package apply
+package connection
 
 import (
 	"cmp"
@@ -17,21 +17,21 @@ import (
 const (
 	// defaultPooledMaxConnections leaves about half of PgBouncer's default pool of 20 to other clients.
 	defaultPooledMaxConnections = 8
-	minWriterCount              = 2
+	MinWriterCount              = 2
 )
 
-// poolLimit is the number of writers that the subscriber's connection pooler can serve. No query
+// PoolLimit is the number of writers that the subscriber's connection pooler can serve. No query
 // returns the size of a pool, so the applier learns it from a connection that gets no backend.
-type poolLimit struct {
+type PoolLimit struct {
 	writerCount atomic.Int64 // 0 until the pool was exhausted
 	// connectMutex keeps two connections from taking the last two of the pool, and then both waiting for a spare one.
 	connectMutex sync.Mutex
 }
 
-func (p *poolLimit) wasExhausted() bool { return p.writerCount.Load() != 0 }
+func (p *PoolLimit) WasExhausted() bool { return p.writerCount.Load() != 0 }
 
-// getMaxConnections returns the limit of writers for the session whose first connection is conn.
-func (p *poolLimit) getMaxConnections(conn *pgx.Conn, subscription *config.Subscription) int {
+// GetMaxConnections returns the limit of writers for the session whose first connection is conn.
+func (p *PoolLimit) GetMaxConnections(conn *pgx.Conn, subscription *config.Subscription) int {
 	if !sqlconn.IsPooled(conn.PgConn()) {
 		return cmp.Or(subscription.MaxConnections, DefaultMaxConnections)
 	}
@@ -40,17 +40,17 @@ func (p *poolLimit) getMaxConnections(conn *pgx.Conn, subscription *config.Subsc
 
 // lowerLimit records that the pool was exhausted with openWriterCount writers. It reports whether a
 // session can run with fewer connections.
-func (p *poolLimit) lowerLimit(openWriterCount int) bool {
-	return p.writerCount.Swap(int64(max(minWriterCount, openWriterCount/2))) == 0 || openWriterCount > minWriterCount
+func (p *PoolLimit) lowerLimit(openWriterCount int) bool {
+	return p.writerCount.Swap(int64(max(MinWriterCount, openWriterCount/2))) == 0 || openWriterCount > MinWriterCount
 }
 
-// requireSessionPooling refuses a pooler in transaction mode, which would pass the applier's locks and
+// RequireSessionPooling refuses a pooler in transaction mode, which would pass the applier's locks and
 // settings to other clients. The mode can have changed since the process's first connection.
-func requireSessionPooling(ctx context.Context, conn *pgx.Conn, subscription *config.Subscription) error {
+func RequireSessionPooling(ctx context.Context, conn *pgx.Conn, subscription *config.Subscription) error {
 	if !sqlconn.IsPooled(conn.PgConn()) {
 		return nil
 	}
-	second, err := connectSubscriber(ctx, subscription)
+	second, err := ConnectSubscriber(ctx, subscription)
 	if err != nil {
 		return err
 	}
@@ -74,8 +74,8 @@ func connectWithinPool(ctx context.Context, first *pgx.Conn) (*pgx.Conn, error) 
 	return conn, nil
 }
 
-// isConnectionRefused reports whether the subscriber has no free connection for the server, the database or the role.
-func isConnectionRefused(err error) bool {
+// IsConnectionRefused reports whether the subscriber has no free connection for the server, the database or the role.
+func IsConnectionRefused(err error) bool {
 	return sqlconn.HasErrorCode(err, sqlconn.CodeTooManyConnections)
 }
 

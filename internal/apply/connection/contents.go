@@ -1,4 +1,4 @@
-package apply
+package connection
 
 import (
 	"pgfanout/internal/apply/sessionerror"
@@ -7,15 +7,15 @@ import (
 	"pgfanout/internal/format/failure"
 )
 
-// hasRows reports whether the subscriber's table has a row. The scan visits every dead row before the
+// HasRows reports whether the subscriber's table has a row. The scan visits every dead row before the
 // first live one, so it has no timeout; the monitor detects a silent connection, as for a writer.
-func (c *controlConnection) hasRows(table *target.Table) (bool, error) {
-	pid := sqlconn.GetBackendPID(c.store.Conn.PgConn())
-	c.activity.writerPIDs.Store(pid, true)
-	defer c.activity.writerPIDs.Delete(pid)
-	c.activity.awaitCount.Add(1)
-	defer c.activity.awaitCount.Add(-1)
-	hasRows, err := table.HasRows(c.sessionContext, c.store.Conn)
+func (c *Control) HasRows(table *target.Table) (bool, error) {
+	pid := sqlconn.GetBackendPID(c.Store.Conn.PgConn())
+	c.Activity.WriterPIDs.Store(pid, true)
+	defer c.Activity.WriterPIDs.Delete(pid)
+	c.Activity.AwaitCount.Add(1)
+	defer c.Activity.AwaitCount.Add(-1)
+	hasRows, err := table.HasRows(c.SessionContext, c.Store.Conn)
 	if err != nil && sessionerror.IsRejection(err) {
 		return false, failure.New(failure.CodeUnclassified, "read it on the subscriber: %s", sessionerror.DescribeCause(err)).WithTable(table.Source.Name)
 	}
