@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/protocol"
 )
@@ -31,7 +32,7 @@ func (s *session) openAdmittedStore(ctx context.Context, conn *pgx.Conn) (*store
 // admitNewSubscriber returns the relay's refusal of a database that has no store. Such a database must stay unchanged,
 // because it may be the wrong one, or about to receive a dump that has the schema pgfanout.
 func (s *session) admitNewSubscriber(ctx context.Context, conn *pgx.Conn) error {
-	client := s.relay.getClient()
+	client := s.relay.GetClient()
 	// A stream request would create the slot, which must not retain log for a subscriber whose store cannot be created.
 	awaitsCopy := func(slot protocol.SlotStatus) bool {
 		return slot.Name == s.subscription.Name && slot.ConfirmedLSN == 0 && slot.LostReason == ""
@@ -48,8 +49,8 @@ func (s *session) admitNewSubscriber(ctx context.Context, conn *pgx.Conn) error 
 	if err = s.subscriberTimeline.checkConnection(ctx, conn); err != nil {
 		return err
 	}
-	s.progress.startSession(&order.State{}, nil)
-	stream, err := s.awaitAdmission(ctx, newStreamRequest(s.subscription, &order.State{}, order.Request{}, s.progress.getSessionID()))
+	s.progress.StartSession(&order.State{}, nil)
+	stream, err := s.awaitAdmission(ctx, newStreamRequest(s.subscription, &order.State{}, order.Request{}, s.progress.GetSessionID()))
 	if err != nil {
 		s.hasRelayFailed.Store(true)
 		return err
@@ -60,8 +61,8 @@ func (s *session) admitNewSubscriber(ctx context.Context, conn *pgx.Conn) error 
 
 // awaitAdmission opens a stream of the current relay, as a step of the startupWatcher.
 func (a *applier) awaitAdmission(ctx context.Context, request protocol.StreamRequest) (*protocol.Stream, error) {
-	client := a.relay.getClient()
-	a.progress.startup.enterStep(a.logger, fmt.Sprintf("relay %s to admit its request; check the log and the disk of that relay", client.GetRelayName()))
-	defer a.progress.startup.enterStep(a.logger, stepRecovery)
+	client := a.relay.GetClient()
+	a.progress.Startup.EnterStep(a.logger, fmt.Sprintf("relay %s to admit its request; check the log and the disk of that relay", client.GetRelayName()))
+	defer a.progress.Startup.EnterStep(a.logger, status.StepRecovery)
 	return client.OpenStream(ctx, request)
 }

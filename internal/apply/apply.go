@@ -27,6 +27,7 @@ import (
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -51,8 +52,8 @@ type applier struct {
 	config       *config.Config
 	subscription *config.Subscription
 	logger       *slog.Logger
-	progress     *statusTracker
-	relay        *relayClient
+	progress     *status.Tracker
+	relay        *status.RelayClient
 	// initialSubscription is subscription before any reloadSubscription.
 	initialSubscription *config.Subscription
 
@@ -89,17 +90,17 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		return err
 	}
 	a := &applier{
-		config: cfg, subscription: subscription, initialSubscription: subscription, logger: logger, progress: newStatusTracker(name),
+		config: cfg, subscription: subscription, initialSubscription: subscription, logger: logger, progress: status.NewTracker(name),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))), claimedEpochs: make(chan store.Epoch, 1),
 	}
-	a.lockTimeouts.getAppliedLSN = a.progress.getAppliedLSN
+	a.lockTimeouts.getAppliedLSN = a.progress.GetAppliedLSN
 	a.subscriberTimeline = subscriberTimeline{config: cfg, subscription: subscription}
-	a.relay = &relayClient{status: a.progress, previewXIDs: make(chan []pg.XID)}
-	a.catalogLocks.hasPrepared = a.progress.hasPrepared
+	a.relay = &status.RelayClient{Status: a.progress, PreviewXIDs: make(chan []pg.XID)}
+	a.catalogLocks.hasPrepared = a.progress.HasPrepared
 	a.files.progress = a.progress
 	a.files.relay = a.relay
 	a.files.logger = a.logger
-	if err := registerMetrics(registry, a.progress); err != nil {
+	if err := status.RegisterMetrics(registry, a.progress); err != nil {
 		return err
 	}
 	if err := a.connectRelay(); err != nil {
@@ -107,7 +108,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go a.relay.sendReports(ctx)
+	go a.relay.SendReports(ctx)
 	go func() { cancel(watchEpochs(ctx, cfg, name, a.claimedEpochs)) }()
 	if err = a.runSessions(ctx); errors.Is(context.Cause(ctx), sessionerror.ErrSuperseded) {
 		return sessionerror.ErrSuperseded
@@ -133,12 +134,12 @@ func (a *applier) runSessions(ctx context.Context) error {
 		}
 		if replay, needsReplay := errors.AsType[*sessionerror.Replay](err); needsReplay {
 			a.logger.Info("a batch failed; replaying its transactions one by one", "end_lsn", replay.EndLSN, "cause", sessionerror.DescribeCause(replay.Cause))
-			a.progress.replayCount.Add(1)
+			a.progress.ReplayCount.Add(1)
 			a.replays.recordFailure(replay, time.Now())
 			continue
 		}
 		if restart, isRestart := errors.AsType[*order.Restart](err); isRestart {
-			if err = restarts.recordRestart(restart, a.progress.getAppliedLSN(), a.wasIdle, time.Now()); err == nil {
+			if err = restarts.recordRestart(restart, a.progress.GetAppliedLSN(), a.wasIdle, time.Now()); err == nil {
 				a.logger.Info("the session restarts", "cause", restart.Cause)
 				continue
 			}
@@ -158,14 +159,14 @@ func (a *applier) runSessions(ctx context.Context) error {
 			untriedRelayCount = 0
 		case sessionerror.Classify(err) != protocol.StateDisconnected:
 			untriedRelayCount = len(a.config.Relays) - 1
-		case untriedRelayCount > 0 && !a.progress.getSessionOutcome().hadStream:
+		case untriedRelayCount > 0 && !a.progress.GetSessionOutcome().HadStream:
 			untriedRelayCount--
 			continue
 		}
 		current := a.recordFailure(explainLoss(ctx, a.subscription, err), start, &retries)
 		if current.State != protocol.StateLost {
 			loss = lossTimer{}
-		} else if loss.recordLoss(a.progress.getReport().Generation, time.Now()) > lostTimeout {
+		} else if loss.recordLoss(a.progress.GetReport().Generation, time.Now()) > lostTimeout {
 			return fmt.Errorf("%w: %s", sessionerror.ErrLost, current.Text)
 		}
 		if task.Sleep(ctx, retries.getDelay()) != nil {
@@ -188,19 +189,19 @@ func (l *lossTimer) recordLoss(generation protocol.Generation, now time.Time) ti
 	return now.Sub(l.start)
 }
 
-// recordFailure reports and logs the error of the session that began at startTime.
+// recordFailure reports and logs the error of the session that began at StartTime.
 func (a *applier) recordFailure(err error, startTime time.Time, retries *retryPolicy) *sessionerror.Reported {
-	outcome := a.progress.getSessionOutcome()
-	outcome.state = sessionerror.Classify(err)
-	outcome.text = sessionerror.GetRootCause(err).Error()
-	outcome.isSourceUnavailable = a.progress.isCopying() && protocol.HasCode(err, protocol.CodeUnavailable)
-	outcome.startTime = startTime
-	outcome.endTime = time.Now()
+	outcome := a.progress.GetSessionOutcome()
+	outcome.State = sessionerror.Classify(err)
+	outcome.Text = sessionerror.GetRootCause(err).Error()
+	outcome.IsSourceUnavailable = a.progress.IsCopying() && protocol.HasCode(err, protocol.CodeUnavailable)
+	outcome.StartTime = startTime
+	outcome.EndTime = time.Now()
 	retries.recordFailure(outcome)
 	if retries.isLooping() {
 		err = failure.New(failure.CodeRepeatedError, "every attempt fails with the same error: %v", sessionerror.GetRootCause(err))
 	}
-	current, isNew := a.progress.setError(err, retries.getRecurrenceDeadline())
+	current, isNew := a.progress.SetError(err, retries.getRecurrenceDeadline())
 	if isNew {
 		level := slog.LevelError
 		if current.State == protocol.StateDisconnected {

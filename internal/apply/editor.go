@@ -6,6 +6,7 @@ import (
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
@@ -36,7 +37,7 @@ type editorOptions struct {
 	tables       *tableCache
 	sequencer    *order.Sequencer
 	logger       *slog.Logger
-	relay        *relayClient
+	relay        *status.RelayClient
 	info         *protocol.StreamInfo
 	subscription *config.Subscription
 	attempts     *attemptState

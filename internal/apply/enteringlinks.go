@@ -31,7 +31,7 @@ func (b *tableBinder) findEnteringTables() error {
 
 // readEntryLinks returns the inheritance of the slice after the entry. The definitions of a copy are those of its earlier snapshot.
 func (e *entryEditor) readEntryLinks(ctx context.Context) ([]schema.TableChange, error) {
-	return readBaselinePages(ctx, e.relay.getClient(), protocol.TargetsRequest{
+	return readBaselinePages(ctx, e.relay.GetClient(), protocol.TargetsRequest{
 		SlotRequest: protocol.SlotRequest{Subscription: e.tx.GetConnection().SubscriptionName}, LSN: e.header.EndLSN, SelectsLinks: true,
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -230,9 +231,9 @@ func requestPrimary(ctx context.Context, client *protocol.Client, request protoc
 
 // watchPromotions returns a restart once another host of the subscriber has been promoted, or nil when
 // ctx is done. The former primary may still accept the session's writes.
-func (t *subscriberTimeline) watchPromotions(ctx context.Context, progress *statusTracker) error {
+func (t *subscriberTimeline) watchPromotions(ctx context.Context, progress *status.Tracker) error {
 	for t.latest.Timeline != 0 && task.Sleep(ctx, promotionCheckInterval) == nil {
-		progress.startHostCheck()
+		progress.StartHostCheck()
 		// The request also informs a relay that was down or has lost its disk.
 		stored, relayErr := t.recordPrimary(ctx, t.latest, "")
 		if stored.Supersedes(t.latest) {
@@ -247,7 +248,7 @@ func (t *subscriberTimeline) watchPromotions(ctx context.Context, progress *stat
 		}
 		// After err no other primary is reachable, and the session's own connections detect a failure of its host.
 		if relayErr == nil && ctx.Err() == nil {
-			progress.finishHostCheck()
+			progress.FinishHostCheck()
 		}
 	}
 	return nil

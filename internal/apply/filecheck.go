@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -38,8 +39,8 @@ const (
 // stream continues, because the same command may be about to arrive from the publisher. A table whose files have changed without
 // such evidence, and without a proof that it is complete, is copied. The checker outlasts sessions.
 type fileChecker struct {
-	progress      *statusTracker
-	relay         *relayClient
+	progress      *status.Tracker
+	relay         *status.RelayClient
 	logger        *slog.Logger
 	nextCheckTime time.Time
 	horizon       store.FileHorizon
@@ -77,7 +78,7 @@ func (c *fileChecker) handleSessionError(err error) error {
 		c.precedingLSN, c.nextCheckTime = preceding.Lsn, time.Time{}
 		return err
 	}
-	settings := c.progress.getSettings()
+	settings := c.progress.GetSettings()
 	stop, isStop := errors.AsType[*sessionerror.Stop](err)
 	isCopyFailure := isStop && stop.IsCopy || protocol.HasCode(err, protocol.CodeBlocked)
 	if !isCopyFailure || len(c.copiedNames) == 0 || len(settings.CopyTables) == 0 ||
@@ -90,7 +91,7 @@ func (c *fileChecker) handleSessionError(err error) error {
 	failed := &c.failedCopy
 	failed.retryDelay = min(max(2*failed.retryDelay, minCopyRetryDelay), maxCopyRetryDelay)
 	failed.retryTime = time.Now().Add(failed.retryDelay)
-	described := sessionerror.NewReported(err, c.progress.subscription, settings.Encoding).Cause
+	described := sessionerror.NewReported(err, c.progress.Subscription, settings.Encoding).Cause
 	name := failed.names[0]
 	if slices.Contains(failed.names, described.Table) {
 		name = described.Table
@@ -157,7 +158,7 @@ func (c *fileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id sto
 	if time.Now().Before(c.nextCheckTime) {
 		return nil
 	}
-	findings, err := c.checkTables(ctx, conn, id, c.progress.getAppliedLSN(), false)
+	findings, err := c.checkTables(ctx, conn, id, c.progress.GetAppliedLSN(), false)
 	if err != nil {
 		return err
 	}
@@ -172,14 +173,14 @@ func (c *fileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id sto
 func (c *fileChecker) runFinalCheck(ctx context.Context, subscriberStore *store.Store) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalFileCheckTimeout)
 	defer cancel()
-	_, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, c.progress.getAppliedLSN(), true)
+	_, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, c.progress.GetAppliedLSN(), true)
 	return err
 }
 
-// checkTables calls progress.startCheck. mustStore is as in store.ID.CheckFilesSince.
+// checkTables calls progress.StartCheck. mustStore is as in store.ID.CheckFilesSince.
 func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.ID, appliedLSN pg.LSN, mustStore bool) (findings fileFindings, err error) {
 	startTime := time.Now()
-	c.progress.startCheck()
+	c.progress.StartCheck()
 	if c.mayClassifyPartitions {
 		if err = id.ClassifyUnrecordedPartitions(ctx, conn); err != nil {
 			return findings, err
@@ -209,7 +210,7 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 		findings.addCause(c.failedCopy.cause)
 	}
 	c.copiedNames = findings.copiedNames
-	c.progress.setFileFindings(len(findings.copiedNames) > 0 || findings.isCopyDelayed, findings.cause)
+	c.progress.SetFileFindings(len(findings.copiedNames) > 0 || findings.isCopyDelayed, findings.cause)
 	if len(findings.copiedNames) == 0 {
 		c.nextCheckTime = time.Now().Add(min(fileCheckPauseFactor*time.Since(startTime), maxFileCheckPause))
 	}
@@ -228,9 +229,9 @@ func (c *fileChecker) loadWrittenLeaves(ctx context.Context, conn *pgx.Conn, id 
 // classifyTables forgets the tables that have left the slice. While the relay cannot list the slice, all tables count as part
 // of it, and none is copied.
 func (c *fileChecker) classifyTables(ctx context.Context, conn *pgx.Conn, id store.ID, tables []store.IncompleteTable, unlogged []store.UnloggedTable) (fileFindings, error) {
-	relayCtx, cancel := context.WithTimeout(ctx, reportTimeout)
+	relayCtx, cancel := context.WithTimeout(ctx, status.ReportTimeout)
 	defer cancel()
-	slice, relayErr := c.relay.getClient().GetOrigins(relayCtx, c.progress.subscription)
+	slice, relayErr := c.relay.GetClient().GetOrigins(relayCtx, c.progress.Subscription)
 	var findings fileFindings
 	isInSlice := func(name schema.TableName) bool { return relayErr != nil || containsTable(slice, name.Quote()) }
 	for _, table := range tables {

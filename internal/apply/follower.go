@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/sequences"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
@@ -26,7 +27,7 @@ const (
 // by which package cycle detects a cycle. Its connection also serves the fillfactorAdjuster.
 type follower struct {
 	*connection.Connector
-	relay       *relayClient
+	relay       *status.RelayClient
 	conn        *pgx.Conn
 	failures    *task.FailureLog
 	fillfactors *fillfactorAdjuster
@@ -34,7 +35,7 @@ type follower struct {
 }
 
 // openFollower fails if the subscription is known to close a cycle.
-func openFollower(c *connection.Connector, relay *relayClient, cycles *cycle.Detector, fillfactors *fillfactorAdjuster, isCopying bool) (*follower, error) {
+func openFollower(c *connection.Connector, relay *status.RelayClient, cycles *cycle.Detector, fillfactors *fillfactorAdjuster, isCopying bool) (*follower, error) {
 	utf8Connector := *c
 	utf8Connector.Encoding = "UTF8"
 	conn, err := utf8Connector.JoinSession("SET lock_timeout = '100ms'; SET synchronous_commit = local")
@@ -81,7 +82,7 @@ func (f *follower) checkCycle() error {
 	} else if !isPossible {
 		return f.cycles.SetRoute(cycle.Route{})
 	}
-	tables, err := f.relay.getClient().GetOrigins(ctx, f.Subscription.Name)
+	tables, err := f.relay.GetClient().GetOrigins(ctx, f.Subscription.Name)
 	if err != nil {
 		return nil //nolint:nilerr // the change log must be applied while the publisher is down, when no row can circulate
 	}
@@ -124,7 +125,7 @@ func (f *follower) advanceSequences() error {
 	if len(columns) == 0 {
 		return err
 	}
-	values, err := f.relay.getClient().GetSequences(ctx, f.Subscription.Name)
+	values, err := f.relay.GetClient().GetSequences(ctx, f.Subscription.Name)
 	if err != nil {
 		return err
 	}

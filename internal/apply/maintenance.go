@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -103,7 +104,7 @@ func (m *Maintenance) ListPending(ctx context.Context) ([]PendingTransaction, er
 			gids[lsn] = transaction.GID
 		}
 	}
-	tracked := includeAdopted(m.State, adopted)
+	tracked := status.IncludeAdopted(m.State, adopted)
 	var pending []PendingTransaction
 	for lsn, gid := range gids {
 		transaction := protocol.PreparedTransaction{LSN: lsn, GID: sessionerror.ToUTF8(m.State.Encoding, gid), Verdict: protocol.VerdictUnknown}

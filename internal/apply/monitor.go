@@ -8,6 +8,7 @@ import (
 
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/netio"
 	"pgfanout/internal/base/pg"
@@ -62,7 +63,7 @@ type restartHistory struct {
 
 type monitor struct {
 	*connection.Connector
-	progress *statusTracker
+	progress *status.Tracker
 	files    *fileChecker
 	tables   *tableCache
 	cleanups <-chan order.Cleanup
@@ -93,7 +94,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 	if err := m.confirmProgress(ctx); err != nil {
 		return err
 	}
-	if err := m.progress.takeLossReport(); err != nil {
+	if err := m.progress.TakeLossReport(); err != nil {
 		return err
 	}
 	if start := time.Now(); start.After(m.nextTableCheck) {
@@ -105,7 +106,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 			return err
 		}
 		// A copy would start over, so the restart waits for its end, as for that of a transaction that it has interrupted.
-		if lsn := m.progress.getAppliedLSN(); hasChanged && !m.progress.isCopying() && (lsn != m.restarts.outdatedLSN || m.Activity.AwaitCount.Load() == 0) {
+		if lsn := m.progress.GetAppliedLSN(); hasChanged && !m.progress.IsCopying() && (lsn != m.restarts.outdatedLSN || m.Activity.AwaitCount.Load() == 0) {
 			m.restarts.outdatedLSN = lsn
 			return order.NewRestart("the definition of a table has changed on the subscriber")
 		}
@@ -113,7 +114,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 			return err
 		}
 		// A model that is outdated can still refer to one.
-		if !hasChanged && !m.progress.isCopying() {
+		if !hasChanged && !m.progress.IsCopying() {
 			if err := store.DropUnusedExecutors(ctx, m.conn); err != nil {
 				return err
 			}
@@ -123,7 +124,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		}
 		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
 	}
-	if err := m.progress.flushShare.addSample(ctx, m.conn, m.Activity); err != nil {
+	if err := m.progress.FlushShare.AddSample(ctx, m.conn, m.Activity); err != nil {
 		return err
 	}
 	return m.checkStall(ctx)
@@ -135,7 +136,7 @@ func (m *monitor) recordCheckpoint(ctx context.Context) error {
 	if start.Before(m.nextCheckpointRecord) {
 		return nil
 	}
-	appliedLSN := m.progress.getAppliedLSN()
+	appliedLSN := m.progress.GetAppliedLSN()
 	err := m.Store.ID.RecordCheckpoint(ctx, m.conn, appliedLSN != m.recordedLSN)
 	m.recordedLSN = appliedLSN
 	m.nextCheckpointRecord = time.Now().Add(min(20*time.Since(start), maxCheckpointRecordInterval))
@@ -150,7 +151,7 @@ func (m *monitor) countSavedRows(ctx context.Context) error {
 	}
 	rowCount, err := m.Store.ID.EstimateSavedRowCount(ctx, m.conn)
 	if rowCount != nil {
-		m.progress.savedRowCount.Store(*rowCount)
+		m.progress.SavedRowCount.Store(*rowCount)
 	}
 	m.nextSavedRowCount = time.Now().Add(max(tableCheckInterval, 100*time.Since(start)))
 	return err
@@ -167,19 +168,19 @@ func recordFinalNames(ctx context.Context, conn *pgx.Conn) error {
 // confirmProgress makes the applied position durable, and proves that the session has not been fenced.
 func (m *monitor) confirmProgress(ctx context.Context) (err error) {
 	// The session that follows a copy records its tables, and no earlier check may satisfy a wait.
-	if !m.progress.isCopying() {
+	if !m.progress.IsCopying() {
 		if err = m.files.checkInSession(ctx, m.conn, m.Store.ID); err != nil {
 			return err
 		}
 	}
-	mark, isConfirmed := m.progress.getApplied()
+	mark, isConfirmed := m.progress.GetApplied()
 	if isConfirmed {
 		err = store.RequireSameStore(ctx, m.conn)
 	} else {
 		err = store.Flush(ctx, m.conn)
 	}
 	if err == nil {
-		m.progress.finishCheck(mark)
+		m.progress.FinishCheck(mark)
 	}
 	return err
 }

@@ -18,7 +18,7 @@ const nextRelayTimeout = 500 * time.Millisecond
 // during a copy, whose interruption costs more than waiting.
 func (a *applier) isNextRelayAhead(ctx context.Context) bool {
 	relays := a.config.Relays
-	if len(relays) < 2 || a.progress.isCopying() {
+	if len(relays) < 2 || a.progress.IsCopying() {
 		return false
 	}
 	identity := credential.Identity{Role: credential.RoleSubscription, Name: a.subscription.Name}
@@ -30,15 +30,15 @@ func (a *applier) isNextRelayAhead(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, nextRelayTimeout)
 	defer cancel()
 	status, err := client.GetStatus(ctx)
-	applied, _ := a.progress.getApplied()
-	return err == nil && status.Relay.Epoch >= a.progress.getFollowedEpoch().Epoch && status.Relay.FloorLSN <= applied.lsn && applied.lsn < status.Relay.EndLSN
+	applied, _ := a.progress.GetApplied()
+	return err == nil && status.Relay.Epoch >= a.progress.GetFollowedEpoch().Epoch && status.Relay.FloorLSN <= applied.Lsn && applied.Lsn < status.Relay.EndLSN
 }
 
 func (a *applier) connectRelay() error {
 	relay := &a.config.Relays[a.relayIndex%len(a.config.Relays)]
 	client, err := protocol.NewClient(a.config, relay, credential.Identity{Role: credential.RoleSubscription, Name: a.subscription.Name})
 	if err == nil {
-		a.relay.setClient(client)
+		a.relay.SetClient(client)
 	}
 	return err
 }
@@ -65,11 +65,11 @@ func (s *session) continueStream(cause error) (*protocol.Stream, error) {
 	if !isPossible || state.Position.LSN == s.streamStartLSN || s.attempt.phase == copySwitching || sessionerror.Classify(cause) != protocol.StateDisconnected {
 		return nil, cause
 	}
-	s.progress.renewSessionID()
+	s.progress.RenewSessionID()
 	s.switchRelay()
 	s.streamStartLSN = state.Position.LSN
-	defer s.progress.startup.finishSteps()
-	stream, err := s.requestStream(newStreamRequest(s.subscription, state, prepares, s.progress.getSessionID()))
+	defer s.progress.Startup.FinishSteps()
+	stream, err := s.requestStream(newStreamRequest(s.subscription, state, prepares, s.progress.GetSessionID()))
 	if err != nil && !protocol.HasCode(err, protocol.CodeRewind) {
 		return nil, err
 	}

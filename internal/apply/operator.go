@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -103,8 +104,8 @@ func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Prog
 		if err != nil && !sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedTable) { // see store.Inspect
 			return err
 		}
-		state = includeAdopted(state, adopted)
-		*progress = Progress{Generation: state.Generation, AppliedLSN: state.Position.LSN, Prepared: listPrepared(state, math.MaxInt)}
+		state = status.IncludeAdopted(state, adopted)
+		*progress = Progress{Generation: state.Generation, AppliedLSN: state.Position.LSN, Prepared: status.ListPrepared(state, math.MaxInt)}
 		progress.NeedsCopy = len(state.CopyTables)+len(state.ListUnprepared()) > 0
 		return nil
 	})

@@ -5,6 +5,7 @@ import (
 
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
@@ -18,7 +19,7 @@ type entryOptions struct {
 	tables       *tableCache
 	sequencer    *order.Sequencer
 	logger       *slog.Logger
-	relay        *relayClient
+	relay        *status.RelayClient
 	info         *protocol.StreamInfo
 	subscription *config.Subscription
 	attempt      *copyAttempt

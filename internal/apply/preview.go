@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/sessionerror"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -38,7 +39,7 @@ var (
 type previewWriter struct {
 	*speculation
 	connector connection.Connector
-	progress  *statusTracker
+	progress  *status.Tracker
 	parts     *partWriter
 	sources   map[schema.TableID]*schema.Table
 	// abandon rolls back the transaction unless its entry has taken it.
@@ -70,7 +71,7 @@ func (s *speculator) runSpeculation(xid pg.XID) error {
 	defer w.idleTimer.Stop()
 	s.current.Store(current)
 
-	stream, err := s.relay.getClient().OpenPreview(writeCtx, protocol.PreviewRequest{Subscription: s.connector.Subscription.Name, XID: xid})
+	stream, err := s.relay.GetClient().OpenPreview(writeCtx, protocol.PreviewRequest{Subscription: s.connector.Subscription.Name, XID: xid})
 	if err == nil {
 		err = w.writeStream(writeCtx, stream)
 		stream.Close()
@@ -141,7 +142,7 @@ func (w *previewWriter) writeMessage(ctx context.Context, message entry.Message)
 func (w *previewWriter) waitForEarlierCommits(ctx context.Context, begin entry.Message) error {
 	var header entry.Header
 	err := entry.ParseBegin(begin, &header)
-	for err == nil && w.progress.getAppliedLSN() < header.EndLSN {
+	for err == nil && w.progress.GetAppliedLSN() < header.EndLSN {
 		if task.Sleep(ctx, speculationCheckInterval/10) != nil {
 			return errPreviewStopped
 		}

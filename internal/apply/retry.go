@@ -5,6 +5,7 @@ import (
 
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
@@ -23,19 +24,19 @@ const (
 
 // retryPolicy tracks the consecutive sessions that failed without progress.
 type retryPolicy struct {
-	last           failedSession
+	last           status.FailedSession
 	firstFailureAt time.Time
 	repeatCount    int // of the last error, in sessions that had a stream
 }
 
-func (r *retryPolicy) recordFailure(next failedSession) {
-	if next.hasAdvanced || next.state != r.last.state {
-		*r = retryPolicy{firstFailureAt: next.endTime}
+func (r *retryPolicy) recordFailure(next status.FailedSession) {
+	if next.HasAdvanced || next.State != r.last.State {
+		*r = retryPolicy{firstFailureAt: next.EndTime}
 	}
-	if next.text != r.last.text {
+	if next.Text != r.last.Text {
 		r.repeatCount = 0
 	}
-	if next.hadStream {
+	if next.HadStream {
 		r.repeatCount++
 	}
 	r.last = next
@@ -43,22 +44,22 @@ func (r *retryPolicy) recordFailure(next failedSession) {
 
 // isLooping reports whether an error that looks transient recurs although both connections succeed.
 func (r *retryPolicy) isLooping() bool {
-	return r.last.state == protocol.StateDisconnected && !r.last.isSourceUnavailable && r.repeatCount >= loopLength &&
-		r.last.endTime.Sub(r.firstFailureAt) >= minLoopDuration
+	return r.last.State == protocol.StateDisconnected && !r.last.IsSourceUnavailable && r.repeatCount >= loopLength &&
+		r.last.EndTime.Sub(r.firstFailureAt) >= minLoopDuration
 }
 
 // getDelay returns the time until the next session. At most about half of the time is spent on a
 // transaction or copy that keeps failing.
 func (r *retryPolicy) getDelay() time.Duration {
-	if r.last.state == protocol.StateDisconnected && r.last.hasAdvanced && r.getSessionDuration() >= minStopRetryDelay {
+	if r.last.State == protocol.StateDisconnected && r.last.HasAdvanced && r.getSessionDuration() >= minStopRetryDelay {
 		return 0 // the next relay is probably ready
 	}
-	backoff := r.last.endTime.Sub(r.firstFailureAt) / backoffDivisor
-	if r.last.state == protocol.StateLost || r.last.state == protocol.StateDisconnected && !r.isLooping() {
+	backoff := r.last.EndTime.Sub(r.firstFailureAt) / backoffDivisor
+	if r.last.State == protocol.StateLost || r.last.State == protocol.StateDisconnected && !r.isLooping() {
 		return min(max(backoff, connection.MinReconnectDelay), connection.MaxReconnectDelay)
 	}
 	delay := min(max(backoff, minStopRetryDelay), maxStopRetryDelay)
-	if r.last.hasAdvanced {
+	if r.last.HasAdvanced {
 		return delay
 	}
 	return max(delay, min(r.getSessionDuration(), time.Minute))
@@ -70,10 +71,10 @@ func (r *retryPolicy) getRecurrenceDeadline() time.Time {
 	if r.repeatCount < 2 {
 		return time.Time{}
 	}
-	return r.last.endTime.Add(r.getDelay() + 2*r.getSessionDuration() + time.Second)
+	return r.last.EndTime.Add(r.getDelay() + 2*r.getSessionDuration() + time.Second)
 }
 
-func (r *retryPolicy) getSessionDuration() time.Duration { return r.last.endTime.Sub(r.last.startTime) }
+func (r *retryPolicy) getSessionDuration() time.Duration { return r.last.EndTime.Sub(r.last.StartTime) }
 
 // restartLimiter detects restarts that recur without progress.
 type restartLimiter struct {

@@ -8,17 +8,18 @@ import (
 
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 )
 
 // failRepeatedly records equal failures of sessions that take no time, each after the policy's delay.
-func failRepeatedly(outcome failedSession, sessionCount int) *retryPolicy {
+func failRepeatedly(outcome status.FailedSession, sessionCount int) *retryPolicy {
 	policy := &retryPolicy{}
 	now := time.Unix(1e9, 0)
 	for range sessionCount {
-		outcome.startTime = now
-		outcome.endTime = now
+		outcome.StartTime = now
+		outcome.EndTime = now
 		policy.recordFailure(outcome)
 		now = now.Add(policy.getDelay())
 	}
@@ -27,19 +28,19 @@ func failRepeatedly(outcome failedSession, sessionCount int) *retryPolicy {
 
 func TestRetryPolicy(t *testing.T) {
 	for name, test := range map[string]struct {
-		outcome       failedSession
+		outcome       status.FailedSession
 		sessionCount  int
 		expectedDelay time.Duration
 		isLooping     bool
 	}{
-		"new outage":            {failedSession{state: protocol.StateDisconnected}, 3, connection.MinReconnectDelay, false},
-		"long outage":           {failedSession{state: protocol.StateDisconnected}, 100, connection.MaxReconnectDelay, false},
-		"new conflict":          {failedSession{state: protocol.StateConflict, hadStream: true}, 3, minStopRetryDelay, false},
-		"old conflict":          {failedSession{state: protocol.StateConflict, hadStream: true}, 100, maxStopRetryDelay, false},
-		"error in each stream":  {failedSession{state: protocol.StateDisconnected, hadStream: true}, 30, minStopRetryDelay, true},
-		"burst of errors":       {failedSession{state: protocol.StateDisconnected, hadStream: true}, 3, connection.MinReconnectDelay, false},
-		"copy without a source": {failedSession{state: protocol.StateDisconnected, hadStream: true, isSourceUnavailable: true}, 100, connection.MaxReconnectDelay, false},
-		"errors with progress":  {failedSession{state: protocol.StateDisconnected, hadStream: true, hasAdvanced: true}, 100, connection.MinReconnectDelay, false},
+		"new outage":            {status.FailedSession{State: protocol.StateDisconnected}, 3, connection.MinReconnectDelay, false},
+		"long outage":           {status.FailedSession{State: protocol.StateDisconnected}, 100, connection.MaxReconnectDelay, false},
+		"new conflict":          {status.FailedSession{State: protocol.StateConflict, HadStream: true}, 3, minStopRetryDelay, false},
+		"old conflict":          {status.FailedSession{State: protocol.StateConflict, HadStream: true}, 100, maxStopRetryDelay, false},
+		"error in each stream":  {status.FailedSession{State: protocol.StateDisconnected, HadStream: true}, 30, minStopRetryDelay, true},
+		"burst of errors":       {status.FailedSession{State: protocol.StateDisconnected, HadStream: true}, 3, connection.MinReconnectDelay, false},
+		"copy without a source": {status.FailedSession{State: protocol.StateDisconnected, HadStream: true, IsSourceUnavailable: true}, 100, connection.MaxReconnectDelay, false},
+		"errors with progress":  {status.FailedSession{State: protocol.StateDisconnected, HadStream: true, HasAdvanced: true}, 100, connection.MinReconnectDelay, false},
 	} {
 		policy := failRepeatedly(test.outcome, test.sessionCount)
 		if policy.getDelay() != test.expectedDelay || policy.isLooping() != test.isLooping {
@@ -51,7 +52,7 @@ func TestRetryPolicy(t *testing.T) {
 func TestFirstDisconnectionHasNoDelay(t *testing.T) {
 	var policy retryPolicy
 	now := time.Now()
-	policy.recordFailure(failedSession{state: protocol.StateDisconnected, hadStream: true, hasAdvanced: true, startTime: now.Add(-time.Minute), endTime: now})
+	policy.recordFailure(status.FailedSession{State: protocol.StateDisconnected, HadStream: true, HasAdvanced: true, StartTime: now.Add(-time.Minute), EndTime: now})
 	if actual := policy.getDelay(); actual != 0 {
 		t.Errorf("delay: expected 0, actual %s", actual)
 	}

@@ -20,7 +20,7 @@ const workingPIDsSQL = `SELECT ARRAY(SELECT pid FROM pg_catalog.pg_stat_activity
 
 // checkStall detects a connection that has gone silent, while allowing a statement any duration.
 func (m *monitor) checkStall(ctx context.Context) error {
-	if !m.progress.isCopying() {
+	if !m.progress.IsCopying() {
 		m.restarts.stagingSilenceCount = 0
 	}
 	var waiting []*connection.StagingActivity
@@ -55,7 +55,7 @@ func (m *monitor) checkStall(ctx context.Context) error {
 			return err
 		}
 	}
-	if lsn := m.progress.getAppliedLSN(); lsn != m.restarts.silenceLSN {
+	if lsn := m.progress.GetAppliedLSN(); lsn != m.restarts.silenceLSN {
 		m.restarts.silenceLSN, m.restarts.silenceCount = lsn, 0
 	}
 	isStreamWorking := slices.ContainsFunc(workingPIDs, func(pid int64) bool { return !isStaging[pid] })

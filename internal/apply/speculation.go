@@ -11,6 +11,7 @@ import (
 
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
@@ -30,8 +31,8 @@ import (
 // Only step 3 commits, so a wrong preview costs time and nothing else.
 type speculator struct {
 	connector  *connection.Connector
-	relay      *relayClient
-	progress   *statusTracker
+	relay      *status.RelayClient
+	progress   *status.Tracker
 	logger     *slog.Logger
 	endSession func(cause error)
 
@@ -91,7 +92,7 @@ func (s *speculator) followPreviews() {
 		select {
 		case <-s.connector.Ctx.Done():
 			return
-		case xids := <-s.relay.previewXIDs:
+		case xids := <-s.relay.PreviewXIDs:
 			triedXIDs = slices.DeleteFunc(triedXIDs, func(xid pg.XID) bool { return !slices.Contains(xids, xid) })
 			if index := slices.IndexFunc(xids, func(xid pg.XID) bool { return !slices.Contains(triedXIDs, xid) }); index >= 0 {
 				triedXIDs = append(triedXIDs, xids[index])

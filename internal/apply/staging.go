@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/sqlconn"
@@ -46,8 +47,8 @@ const stagingSettings = "SET synchronous_commit = off; SET session_replication_r
 // stagingLoader does a session's work on staging tables. It implements copier.Subscriber.
 type stagingLoader struct {
 	*connection.Connector
-	relay              *relayClient
-	progress           *statusTracker
+	relay              *status.RelayClient
+	progress           *status.Tracker
 	logger             *slog.Logger
 	settings           order.Settings // at the start of the session
 	maxConnectionCount int
@@ -100,11 +101,11 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		previous = attempt.staged
 	}
 	if attempt.phase == copyStarting {
-		s.progress.copy.ForgetRestarts()
+		s.progress.Copy.ForgetRestarts()
 		attempt.phase = copyRefreshing
 	}
 	staged, err := copier.Load(s.Ctx, copier.Options{
-		Subscription: s.Subscription.Name, Client: s.relay.getClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.copy,
+		Subscription: s.Subscription.Name, Client: s.relay.GetClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.Copy,
 		Policy: copier.Policy{
 			StoreID: s.Store.ID, IsInitial: isInitial, IsRequested: isRequested,
 			KeepsPartitions: s.Subscription.KeepsPartitions(), DropsTables: s.Subscription.GetSchemaChanges() == config.SchemaChangesAll,
@@ -115,7 +116,7 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		OnAccepted: func() {
 			// A rejection of the Copy entry is reported until one commits.
 			if !attempt.hasEntryFailed && !attempt.wasSwitchRefused {
-				s.progress.clearCopyProblem()
+				s.progress.ClearCopyProblem()
 			}
 		},
 		MaxBytesPerSecond: int64(s.Subscription.MaxCopyRate), Previous: previous, NeedsNewSnapshot: attempt.phase == copyReloading,
@@ -149,7 +150,7 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 	attempt.phase = copySwitching
 	attempt.staged = staged
 	attempt.malformedValueCount = 0
-	s.progress.hasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
+	s.progress.HasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
 	return order.NewBoundedRestart("the rows of a copy are staged")
 }
 
@@ -161,12 +162,12 @@ func (s *stagingLoader) dropStaging() error {
 		return err
 	}
 	defer sqlconn.Close(conn)
-	defer s.progress.hasManyStagingTables.Store(false)
+	defer s.progress.HasManyStagingTables.Store(false)
 	for delay := time.Second; ; delay = min(2*delay, time.Hour) {
 		if err = s.Store.ID.DropAllStaging(s.Ctx, conn); !sessionerror.IsRejection(err) {
 			return err
 		}
-		s.progress.hasManyStagingTables.Store(false)
+		s.progress.HasManyStagingTables.Store(false)
 		s.logger.Warn("cannot drop the staging tables of a committed copy", "error", sessionerror.DescribeCause(err), "retry_delay", delay)
 		if task.Sleep(s.Ctx, delay) != nil {
 			return nil
@@ -178,11 +179,11 @@ func (s *stagingLoader) dropStaging() error {
 func (s *stagingLoader) awaitPendingChange() error {
 	for {
 		select {
-		case <-s.progress.settingsApplied:
+		case <-s.progress.SettingsApplied:
 		case <-s.Ctx.Done():
 			return nil
 		}
-		if applied := s.progress.getSettings(); !hasSamePendingCopies(&applied, &s.settings) {
+		if applied := s.progress.GetSettings(); !status.HasSamePendingCopies(&applied, &s.settings) {
 			return order.NewRestart("the pending copies have changed")
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/connection"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -39,7 +40,7 @@ var longStatementSQL = fmt.Sprintf(`SELECT coalesce((SELECT pg_catalog.format('p
 // during a stall, because all others of the session can be part of it.
 type stallWatcher struct {
 	subscription *config.Subscription
-	progress     *statusTracker
+	progress     *status.Tracker
 	activity     *connection.Activity
 
 	conn *pgx.Conn
@@ -54,7 +55,7 @@ type stallWatcher struct {
 // watchProgress runs until ctx ends.
 func (w *stallWatcher) watchProgress(ctx context.Context) {
 	defer w.closeConnection()
-	lastMark := w.progress.getConfirmed()
+	lastMark := w.progress.GetConfirmed()
 	advancedAt := time.Now()
 	var lastResponseCount int64
 	for task.Sleep(ctx, stallCheckInterval) == nil {
@@ -62,20 +63,20 @@ func (w *stallWatcher) watchProgress(ctx context.Context) {
 			lastResponseCount = count
 			w.lockWaitSamples = 0
 		}
-		if mark := w.progress.getConfirmed(); mark != lastMark {
+		if mark := w.progress.GetConfirmed(); mark != lastMark {
 			lastMark = mark
 			advancedAt = time.Now()
-			w.progress.setStall(nil, "")
+			w.progress.SetStall(nil, "")
 			w.closeConnection()
 		}
-		if time.Since(advancedAt) < stallReportDelay || w.progress.isIdle(stallReportDelay) {
+		if time.Since(advancedAt) < stallReportDelay || w.progress.IsIdle(stallReportDelay) {
 			continue
 		}
 		// The session's own connections report an unreachable subscriber.
 		if cause, longStatement, err := w.readStall(ctx); err != nil {
 			w.closeConnection()
 		} else {
-			w.progress.setStall(cause, longStatement)
+			w.progress.SetStall(cause, longStatement)
 		}
 	}
 }

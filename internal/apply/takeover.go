@@ -47,7 +47,7 @@ func (a *applier) refuseForeignApplier(ctx context.Context, subscriberStore *sto
 	if err != nil || state.Generation == 0 {
 		return err
 	}
-	status, err := a.relay.getClient().GetStatus(ctx)
+	status, err := a.relay.GetClient().GetStatus(ctx)
 	isOwnSlot := func(slot protocol.SlotStatus) bool {
 		return slot.Name == a.subscription.Name && slot.Generation == state.Generation
 	}

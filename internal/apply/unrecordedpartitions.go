@@ -33,7 +33,7 @@ func (s *session) excludeLocalPartitions(ctx context.Context, state *order.State
 	if len(roots) == 0 || state.Generation == 0 {
 		return err
 	}
-	message, err := s.relay.getClient().DescribeRoots(ctx, protocol.TargetsRequest{
+	message, err := s.relay.GetClient().DescribeRoots(ctx, protocol.TargetsRequest{
 		SlotRequest: protocol.SlotRequest{Subscription: s.subscription.Name}, LSN: state.Position.LSN,
 	})
 	if err != nil {

@@ -1,4 +1,4 @@
-package apply
+package status
 
 import (
 	"time"
@@ -6,9 +6,9 @@ import (
 	"pgfanout/internal/format/entry"
 )
 
-// observeBuffer looks for a heartbeat at the applied position, which a relay repeats while the publisher
+// ObserveBuffer looks for a heartbeat at the applied position, which a relay repeats while the publisher
 // writes nothing. It shows that the subscriber is current without a write to it.
-func (p *statusTracker) observeBuffer(buffer []byte) {
+func (p *Tracker) ObserveBuffer(buffer []byte) {
 	var header entry.Header
 	message, _, err := entry.CutMessage(buffer)
 	if err != nil || message.GetKind() != entry.MessageBegin || entry.ParseBegin(message, &header) != nil || header.Kind != entry.Heartbeat {
@@ -25,8 +25,8 @@ func (p *statusTracker) observeBuffer(buffer []byte) {
 	}
 }
 
-// isIdle reports whether the applier has had nothing to apply or to confirm within maxAge.
-func (p *statusTracker) isIdle(maxAge time.Duration) bool {
+// IsIdle reports whether the applier has had nothing to apply or to confirm within maxAge.
+func (p *Tracker) IsIdle(maxAge time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return time.Since(p.idleAt) < maxAge && !p.applied.NeedsCopy()

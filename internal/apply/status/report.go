@@ -1,4 +1,4 @@
-package apply
+package status
 
 import (
 	"cmp"
@@ -20,7 +20,7 @@ const (
 	maxReportedPreparedCount = 100
 )
 
-func (p *statusTracker) takeLossReport() error {
+func (p *Tracker) TakeLossReport() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	err := p.lossReport
@@ -28,21 +28,21 @@ func (p *statusTracker) takeLossReport() error {
 	return err
 }
 
-func (p *statusTracker) getReport() protocol.Report {
+func (p *Tracker) GetReport() protocol.Report {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	visible := includeAdopted(p.applied, p.adopted)
+	visible := IncludeAdopted(p.applied, p.adopted)
 	report := protocol.Report{
-		Subscription: p.subscription, Generation: p.info.Generation, State: protocol.StateStreaming,
-		AppliedLSN: p.applied.Position.LSN, ConfirmedLSN: p.confirmed.lsn, RestartLSN: p.confirmed.restartLSN,
-		Anchor: p.confirmed.anchor, SessionID: p.sessionID, FollowedEpoch: p.followedEpoch, Epoch: int64(p.epoch), VerdictFlushShare: p.flushShare.getShare(),
+		Subscription: p.Subscription, Generation: p.info.Generation, State: protocol.StateStreaming,
+		AppliedLSN: p.applied.Position.LSN, ConfirmedLSN: p.confirmed.Lsn, RestartLSN: p.confirmed.restartLSN,
+		Anchor: p.confirmed.anchor, SessionID: p.sessionID, FollowedEpoch: p.followedEpoch, Epoch: int64(p.epoch), VerdictFlushShare: p.FlushShare.getShare(),
 		TransactionCount: p.total.TransactionCount, PreparedCount: len(visible.Prepared),
-		OldestPrepared: listPrepared(visible, maxReportedPreparedCount), SavedRowCount: p.savedRowCount.Load(),
+		OldestPrepared: ListPrepared(visible, maxReportedPreparedCount), SavedRowCount: p.SavedRowCount.Load(),
 	}
 	if p.total.Time != 0 {
 		report.AppliedTime = p.total.Time.ToTime()
 	}
-	report.Check = &protocol.StateCheck{After: p.checkTimes.checkedAfter, HasPendingCopy: p.getMark().hasPendingCopy || p.confirmed.hasPendingCopy || p.hasManyStagingTables.Load() || p.hasUnprovenTable}
+	report.Check = &protocol.StateCheck{After: p.checkTimes.checkedAfter, HasPendingCopy: p.getMark().HasPendingCopy || p.confirmed.HasPendingCopy || p.HasManyStagingTables.Load() || p.hasUnprovenTable}
 	if p.hasSeveralHosts {
 		report.Check.After = min(report.Check.After, p.checkTimes.hostsCheckedAfter)
 	}
@@ -62,7 +62,7 @@ func (p *statusTracker) getReport() protocol.Report {
 	default:
 		report.Error = p.longStatement
 	}
-	if p.missingRows != nil || p.isInheritanceUnchecked.Load() {
+	if p.missingRows != nil || p.IsInheritanceUnchecked.Load() {
 		report.Check.HasPendingCopy = true
 	}
 	if p.applied.NeedsCopy() {
@@ -72,8 +72,8 @@ func (p *statusTracker) getReport() protocol.Report {
 }
 
 // describeCopy reports a copy as blocked once it has waited for maxCopyWaitDuration.
-func (p *statusTracker) describeCopy(report *protocol.Report) {
-	status := p.copy.GetStatus(time.Now())
+func (p *Tracker) describeCopy(report *protocol.Report) {
+	status := p.Copy.GetStatus(time.Now())
 	report.State = protocol.StateCopying
 	report.CopiedRowCount = status.RowCount
 	report.EstimatedRowCount = status.EstimatedRowCount
@@ -95,11 +95,11 @@ func (p *statusTracker) describeCopy(report *protocol.Report) {
 	}
 	report.State = protocol.StateBlocked
 	report.ErrorLSN = getCopyLSN(p.applied)
-	report.Error = report.Failure.Describe(p.subscription)
+	report.Error = report.Failure.Describe(p.Subscription)
 }
 
-// includeAdopted returns a state for display whose Prepared also has the adopted transactions.
-func includeAdopted(state *order.State, adopted map[pg.LSN]order.Adopted) *order.State {
+// IncludeAdopted returns a state for display whose Prepared also has the adopted transactions.
+func IncludeAdopted(state *order.State, adopted map[pg.LSN]order.Adopted) *order.State {
 	if len(adopted) == 0 {
 		return state
 	}
@@ -112,7 +112,7 @@ func includeAdopted(state *order.State, adopted map[pg.LSN]order.Adopted) *order
 	return state
 }
 
-func listPrepared(state *order.State, maxCount int) []protocol.PreparedTransaction {
+func ListPrepared(state *order.State, maxCount int) []protocol.PreparedTransaction {
 	all := state.ListPrepared()
 	list := make([]protocol.PreparedTransaction, min(len(all), maxCount))
 	for index := range list {
@@ -121,16 +121,16 @@ func listPrepared(state *order.State, maxCount int) []protocol.PreparedTransacti
 	return list
 }
 
-// failedSession is the outcome of a session that ended with an error.
-type failedSession struct {
-	state       protocol.State
-	text        string
-	startTime   time.Time
-	endTime     time.Time
-	hadStream   bool
-	hasAdvanced bool
-	// isSourceUnavailable marks a copy whose relay cannot reach the publisher, although it opens a stream.
-	isSourceUnavailable bool
+// FailedSession is the outcome of a session that ended with an error.
+type FailedSession struct {
+	State       protocol.State
+	Text        string
+	StartTime   time.Time
+	EndTime     time.Time
+	HadStream   bool
+	HasAdvanced bool
+	// IsSourceUnavailable marks a copy whose relay cannot reach the publisher, although it opens a stream.
+	IsSourceUnavailable bool
 }
 
 // getCopyLSN returns the LSN that a failed copy reports: that of the first entry which awaits it.
@@ -143,7 +143,7 @@ func getCopyLSN(state *order.State) pg.LSN {
 	return state.Position.LSN
 }
 
-func hasSamePendingCopies(left, right *order.Settings) bool {
+func HasSamePendingCopies(left, right *order.Settings) bool {
 	return left.Generation == right.Generation && slices.Equal(left.CopyTables, right.CopyTables)
 }
 

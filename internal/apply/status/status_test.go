@@ -1,4 +1,4 @@
-package apply
+package status
 
 import (
 	"context"
@@ -13,54 +13,54 @@ import (
 )
 
 func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
-	p := newStatusTracker("copy")
+	p := NewTracker("copy")
 	for attempt := range 2 {
-		p.startSession(&order.State{}, nil)
-		p.startStream(protocol.StreamInfo{Generation: 1})
-		if state := p.getReport().State; attempt > 0 && state != protocol.StateBlocked {
+		p.StartSession(&order.State{}, nil)
+		p.StartStream(protocol.StreamInfo{Generation: 1})
+		if state := p.GetReport().State; attempt > 0 && state != protocol.StateBlocked {
 			t.Fatalf("state during a retry: expected blocked, actual %s", state)
 		}
-		if _, isNew := p.setError(protocol.NewError(protocol.CodeBlocked, "refused"), time.Time{}); isNew != (attempt == 0) {
+		if _, isNew := p.SetError(protocol.NewError(protocol.CodeBlocked, "refused"), time.Time{}); isNew != (attempt == 0) {
 			t.Fatalf("attempt %d: unexpected isNew = %t", attempt, isNew)
 		}
 	}
-	p.startStream(protocol.StreamInfo{Generation: 1})
-	p.clearCopyProblem()
-	if state := p.getReport().State; state != protocol.StateCopying {
+	p.StartStream(protocol.StreamInfo{Generation: 1})
+	p.ClearCopyProblem()
+	if state := p.GetReport().State; state != protocol.StateCopying {
 		t.Fatalf("state after the start of the copy: expected copying, actual %s", state)
 	}
 }
 
 func TestStopOutlastsFenceOfCommand(t *testing.T) {
-	p := newStatusTracker("copy")
+	p := NewTracker("copy")
 	startStream := func() {
-		p.startSession(&order.State{Settings: order.Settings{Generation: 1}, Position: pg.Position{LSN: 80}}, nil)
-		p.startStream(protocol.StreamInfo{Generation: 1})
+		p.StartSession(&order.State{Settings: order.Settings{Generation: 1}, Position: pg.Position{LSN: 80}}, nil)
+		p.StartStream(protocol.StreamInfo{Generation: 1})
 	}
 	requireReport := func(expectedState protocol.State, expectedLSN pg.LSN) {
 		t.Helper()
-		if report := p.getReport(); report.State != expectedState || report.ErrorLSN != expectedLSN {
+		if report := p.GetReport(); report.State != expectedState || report.ErrorLSN != expectedLSN {
 			t.Fatalf("expected %s at %s, actual %s at %s", expectedState, expectedLSN, report.State, report.ErrorLSN)
 		}
 	}
 	startStream()
-	p.setError(&sessionerror.Stop{State: protocol.StateConflict, Lsn: 160, IsAtEntry: true}, time.Time{})
-	p.setStall(failure.New(failure.CodeLockWait, "the fence is locked"), "")
+	p.SetError(&sessionerror.Stop{State: protocol.StateConflict, Lsn: 160, IsAtEntry: true}, time.Time{})
+	p.SetStall(failure.New(failure.CodeLockWait, "the fence is locked"), "")
 	requireReport(protocol.StateBlocked, 160)
-	p.setError(context.DeadlineExceeded, time.Time{})
+	p.SetError(context.DeadlineExceeded, time.Time{})
 	startStream()
 	requireReport(protocol.StateConflict, 160)
-	p.applyBatch(&order.Batch{Record: order.Record{Position: pg.Position{LSN: 240}}})
+	p.ApplyBatch(&order.Batch{Record: order.Record{Position: pg.Position{LSN: 240}}})
 	requireReport(protocol.StateStreaming, 0)
 }
 
 func TestRestartLSNRetainsPendingPrepares(t *testing.T) {
-	p := newStatusTracker("copy")
+	p := NewTracker("copy")
 	state := &order.State{Settings: order.Settings{Generation: 1, IsTwoPhase: true}, Prepared: map[pg.LSN]order.Prepared{160: {}, 240: {}}}
 	state.Position.LSN = 800
 	for expected, adopted := range map[pg.LSN]map[pg.LSN]order.Adopted{160: nil, 80: {80: {}}} {
-		p.startSession(state, adopted)
-		if actual := p.getReport().RestartLSN; actual != expected {
+		p.StartSession(state, adopted)
+		if actual := p.GetReport().RestartLSN; actual != expected {
 			t.Errorf("restart_lsn: expected %s, actual %s", expected, actual)
 		}
 	}

@@ -1,4 +1,4 @@
-package apply
+package status
 
 import (
 	"cmp"
@@ -21,9 +21,9 @@ import (
 // progressMark is a position on the subscriber. restartLSN <= lsn.
 type progressMark struct {
 	sequence        int64
-	lsn, restartLSN pg.LSN
+	Lsn, restartLSN pg.LSN
 	anchor          pg.Anchor
-	hasPendingCopy  bool // see protocol.StateCheck
+	HasPendingCopy  bool // see protocol.StateCheck
 }
 
 // checkTimes holds the times, by the current relay's clock, from which protocol.StateCheck.After follows.
@@ -36,22 +36,22 @@ type checkTimes struct {
 	hostCheckStartedAfter, hostsCheckedAfter protocol.RelayTime
 }
 
-// statusTracker is the applier's state as the relay and the metrics see it.
-type statusTracker struct {
-	flushShare    flushShare
-	startup       startupWatcher
-	subscription  string
-	replayCount   atomic.Int64
-	copy          copier.Progress
-	savedRowCount atomic.Int64
-	// hasManyStagingTables extends a copy until they are dropped, which slows the writers as long as it lasts.
-	hasManyStagingTables atomic.Bool
-	// isInheritanceUnchecked keeps a wait from succeeding before session.checkInheritance has.
-	isInheritanceUnchecked atomic.Bool
+// Tracker is the applier's state as the relay and the metrics see it.
+type Tracker struct {
+	FlushShare    flushShare
+	Startup       startupWatcher
+	Subscription  string
+	ReplayCount   atomic.Int64
+	Copy          copier.Progress
+	SavedRowCount atomic.Int64
+	// HasManyStagingTables extends a copy until they are dropped, which slows the writers as long as it lasts.
+	HasManyStagingTables atomic.Bool
+	// IsInheritanceUnchecked keeps a wait from succeeding before session.checkInheritance has.
+	IsInheritanceUnchecked atomic.Bool
 	// isRelayStalled reports that the relay of the last receipt receives no WAL.
 	isRelayStalled  atomic.Bool
-	settingsApplied chan struct{} // signals a complete record
-	checked         chan struct{} // signals finishCheck to sendReports
+	SettingsApplied chan struct{} // signals a complete record
+	checked         chan struct{} // signals FinishCheck to SendReports
 
 	mutex       sync.Mutex
 	info        protocol.StreamInfo
@@ -62,7 +62,7 @@ type statusTracker struct {
 	total       order.Progress
 	sessionID   protocol.SessionID
 	epoch       store.Epoch
-	idleAt      time.Time // see observeBuffer
+	idleAt      time.Time // see ObserveBuffer
 	// sessionSequence is applied.Sequence at the start of the session.
 	sessionSequence int64
 	// problem is the last session's error. It is cleared when a stream opens, or, if it stopped the
@@ -85,19 +85,19 @@ type statusTracker struct {
 	lossReport       error // a relay's answer that the slot is lost
 }
 
-func newStatusTracker(subscription string) *statusTracker {
-	return &statusTracker{subscription: subscription, applied: &order.State{}, checked: make(chan struct{}, 1), settingsApplied: make(chan struct{}, 1)}
+func NewTracker(subscription string) *Tracker {
+	return &Tracker{Subscription: subscription, applied: &order.State{}, checked: make(chan struct{}, 1), SettingsApplied: make(chan struct{}, 1)}
 }
 
 // resetCheckTimes must accompany a change of the relay.
-func (p *statusTracker) resetCheckTimes() {
+func (p *Tracker) resetCheckTimes() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.checkTimes = checkTimes{}
 }
 
 // recordReceipt takes the current relay's answer to a report of the given generation.
-func (p *statusTracker) recordReceipt(generation protocol.Generation, receiptTime protocol.RelayTime, err error) {
+func (p *Tracker) recordReceipt(generation protocol.Generation, receiptTime protocol.RelayTime, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err == nil {
@@ -107,11 +107,11 @@ func (p *statusTracker) recordReceipt(generation protocol.Generation, receiptTim
 	}
 }
 
-// startSession takes the recovered state, which is durable.
-func (p *statusTracker) startSession(state *order.State, adopted map[pg.LSN]order.Adopted) {
+// StartSession takes the recovered state, which is durable.
+func (p *Tracker) StartSession(state *order.State, adopted map[pg.LSN]order.Adopted) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !hasSamePendingCopies(&state.Settings, &p.applied.Settings) {
+	if !HasSamePendingCopies(&state.Settings, &p.applied.Settings) {
 		p.problem = nil
 		p.recurring = nil
 	}
@@ -131,20 +131,20 @@ func (p *statusTracker) startSession(state *order.State, adopted map[pg.LSN]orde
 	p.sessionID = protocol.SessionID(rand.Uint64())
 }
 
-// renewSessionID keeps a relay that admitted an earlier stream from accepting the positions of the next one.
-func (p *statusTracker) renewSessionID() {
+// RenewSessionID keeps a relay that admitted an earlier stream from accepting the positions of the next one.
+func (p *Tracker) RenewSessionID() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sessionID = protocol.SessionID(rand.Uint64())
 }
 
-func (p *statusTracker) getSessionID() protocol.SessionID {
+func (p *Tracker) GetSessionID() protocol.SessionID {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.sessionID
 }
 
-func (p *statusTracker) startStream(info protocol.StreamInfo) {
+func (p *Tracker) StartStream(info protocol.StreamInfo) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.answeredAt = time.Now()
@@ -156,7 +156,7 @@ func (p *statusTracker) startStream(info protocol.StreamInfo) {
 	}
 }
 
-func (p *statusTracker) clearCopyProblem() {
+func (p *Tracker) ClearCopyProblem() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.problem != nil && (p.problem.IsCopy || p.problem.Lsn == 0) {
@@ -164,19 +164,19 @@ func (p *statusTracker) clearCopyProblem() {
 	}
 }
 
-func (p *statusTracker) getCopyLSN() pg.LSN {
+func (p *Tracker) GetCopyLSN() pg.LSN {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return getCopyLSN(p.applied)
 }
 
-func (p *statusTracker) getSettings() order.Settings {
+func (p *Tracker) GetSettings() order.Settings {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.applied.Settings
 }
 
-func (p *statusTracker) applyBatch(batch *order.Batch) {
+func (p *Tracker) ApplyBatch(batch *order.Batch) {
 	record := &batch.Record
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -192,7 +192,7 @@ func (p *statusTracker) applyBatch(batch *order.Batch) {
 	}
 	if record.Settings != nil {
 		select {
-		case p.settingsApplied <- struct{}{}:
+		case p.SettingsApplied <- struct{}{}:
 		default:
 		}
 	}
@@ -204,12 +204,12 @@ func (p *statusTracker) applyBatch(batch *order.Batch) {
 	}
 }
 
-// setError records why the session ended. It returns that as displayed, and whether the previous
+// SetError records why the session ended. It returns that as displayed, and whether the previous
 // session ended differently.
-func (p *statusTracker) setError(err error, recurrenceDeadline time.Time) (current *sessionerror.Reported, isNew bool) {
+func (p *Tracker) SetError(err error, recurrenceDeadline time.Time) (current *sessionerror.Reported, isNew bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	current = sessionerror.NewReported(err, p.subscription, p.info.Encoding)
+	current = sessionerror.NewReported(err, p.Subscription, p.info.Encoding)
 	// A stall explains a timeout, and the next session meets it again.
 	if !errors.Is(err, context.DeadlineExceeded) {
 		p.stall = nil
@@ -228,27 +228,27 @@ func (p *statusTracker) setError(err error, recurrenceDeadline time.Time) (curre
 	return current, isNew
 }
 
-// setStall records why the session makes no progress, or with zero values that it does.
-func (p *statusTracker) setStall(cause *failure.Error, longStatement string) {
+// SetStall records why the session makes no progress, or with zero values that it does.
+func (p *Tracker) SetStall(cause *failure.Error, longStatement string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.longStatement = longStatement
 	p.stall = nil
 	if cause != nil {
-		p.stall = sessionerror.NewReported(cause, p.subscription, "")
+		p.stall = sessionerror.NewReported(cause, p.Subscription, "")
 	}
 }
 
 // getProblem returns what a report shows, or nil.
-func (p *statusTracker) getProblem() *sessionerror.Reported {
+func (p *Tracker) getProblem() *sessionerror.Reported {
 	if p.recurring != nil && time.Now().Before(p.recurring.RecurrenceDeadline) {
 		return cmp.Or(p.stall, p.recurring)
 	}
-	if slowStartup := p.startup.getProblem(p.subscription); slowStartup != nil {
+	if slowStartup := p.Startup.getProblem(p.Subscription); slowStartup != nil {
 		return cmp.Or(p.stall, p.problem, slowStartup)
 	}
 	if p.isStreaming && time.Since(p.answeredAt) > silenceReportDelay {
-		return cmp.Or(p.stall, p.problem, sessionerror.NewReported(errSubscriberSilent, p.subscription, ""))
+		return cmp.Or(p.stall, p.problem, sessionerror.NewReported(errSubscriberSilent, p.Subscription, ""))
 	}
 	if p.applied.NeedsCopy() {
 		return cmp.Or(p.stall, p.problem)
@@ -256,21 +256,21 @@ func (p *statusTracker) getProblem() *sessionerror.Reported {
 	return cmp.Or(p.stall, p.problem, p.missingRows)
 }
 
-func (p *statusTracker) getSessionOutcome() failedSession {
+func (p *Tracker) GetSessionOutcome() FailedSession {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return failedSession{hadStream: p.isStreaming, hasAdvanced: p.applied.Sequence != p.sessionSequence}
+	return FailedSession{HadStream: p.isStreaming, HasAdvanced: p.applied.Sequence != p.sessionSequence}
 }
 
-// startCheck precedes a recovery, or a query on a connection that Fence would have terminated.
-func (p *statusTracker) startCheck() {
+// StartCheck precedes a recovery, or a query on a connection that Fence would have terminated.
+func (p *Tracker) StartCheck() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.checkTimes.checkStartedAfter = p.checkTimes.lastReceipt
 }
 
-// finishCheck records that the query after startCheck has succeeded and that mark is durable.
-func (p *statusTracker) finishCheck(mark progressMark) {
+// FinishCheck records that the query after StartCheck has succeeded and that mark is durable.
+func (p *Tracker) FinishCheck(mark progressMark) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.answeredAt = time.Now()
@@ -286,15 +286,15 @@ func (p *statusTracker) finishCheck(mark progressMark) {
 	}
 }
 
-func (p *statusTracker) isCopying() bool {
+func (p *Tracker) IsCopying() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.applied.NeedsCopy()
 }
 
-func (p *statusTracker) getMark() progressMark {
-	mark := progressMark{sequence: p.applied.Sequence, lsn: p.applied.Position.LSN, anchor: p.applied.Position.Anchor}
-	mark.hasPendingCopy = p.applied.NeedsCopy() || len(p.applied.PreparesToResend) > 0
+func (p *Tracker) getMark() progressMark {
+	mark := progressMark{sequence: p.applied.Sequence, Lsn: p.applied.Position.LSN, anchor: p.applied.Position.Anchor}
+	mark.HasPendingCopy = p.applied.NeedsCopy() || len(p.applied.PreparesToResend) > 0
 	mark.restartLSN = p.applied.GetRestartLSN(p.adopted)
 	if !p.applied.IsTwoPhase {
 		mark.restartLSN = min(mark.restartLSN, p.total.ResumeLSN)
@@ -306,44 +306,44 @@ func (p *statusTracker) getMark() progressMark {
 	return mark
 }
 
-func (p *statusTracker) getApplied() (mark progressMark, isConfirmed bool) {
+func (p *Tracker) GetApplied() (mark progressMark, isConfirmed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	mark = p.getMark()
 	return mark, mark == p.confirmed
 }
 
-func (p *statusTracker) getConfirmed() progressMark {
+func (p *Tracker) GetConfirmed() progressMark {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.confirmed
 }
 
-func (p *statusTracker) getAppliedLSN() pg.LSN {
+func (p *Tracker) GetAppliedLSN() pg.LSN {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.applied.Position.LSN
 }
 
-func (p *statusTracker) removeAdopted(prepareLSN pg.LSN) {
+func (p *Tracker) RemoveAdopted(prepareLSN pg.LSN) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delete(p.adopted, prepareLSN)
 }
 
-func (p *statusTracker) hasPrepared() bool {
+func (p *Tracker) HasPrepared() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.applied.Prepared) > 0
 }
 
-// setFileFindings records the result of a check of the tables' files. cause may be nil.
-func (p *statusTracker) setFileFindings(hasUnprovenTable bool, cause *failure.Error) {
+// SetFileFindings records the result of a check of the tables' files. cause may be nil.
+func (p *Tracker) SetFileFindings(hasUnprovenTable bool, cause *failure.Error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.hasUnprovenTable = hasUnprovenTable
 	p.missingRows = nil
 	if cause != nil {
-		p.missingRows = sessionerror.NewReported(cause, p.subscription, "")
+		p.missingRows = sessionerror.NewReported(cause, p.Subscription, "")
 	}
 }

@@ -1,4 +1,4 @@
-package apply
+package status
 
 import (
 	"time"
@@ -8,12 +8,12 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// registerMetrics registers metrics that are computed from the progress at each scrape.
-func registerMetrics(registry prometheus.Registerer, p *statusTracker) error {
-	labels := prometheus.Labels{"subscription": p.subscription}
+// RegisterMetrics registers metrics that are computed from the progress at each scrape.
+func RegisterMetrics(registry prometheus.Registerer, p *Tracker) error {
+	labels := prometheus.Labels{"subscription": p.Subscription}
 	startTime := time.Now()
 	return registry.Register(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
-		report := p.getReport()
+		report := p.GetReport()
 		if p.isRelayStalled.Load() && (report.State == protocol.StateStreaming || report.State == protocol.StateCopying) {
 			report.State = protocol.StateDisconnected
 		}
@@ -41,7 +41,7 @@ func registerMetrics(registry prometheus.Registerer, p *statusTracker) error {
 		send("confirmed_lsn", "Position that is durable on the subscriber.", prometheus.GaugeValue, float64(report.ConfirmedLSN))
 		send("last_entry_age_seconds", "Age of the last applied transaction or heartbeat.", prometheus.GaugeValue, lag)
 		send("transactions_total", "Transactions applied.", prometheus.CounterValue, float64(report.TransactionCount))
-		send("replays_total", "Batches that failed and were replayed one transaction at a time.", prometheus.CounterValue, float64(p.replayCount.Load()))
+		send("replays_total", "Batches that failed and were replayed one transaction at a time.", prometheus.CounterValue, float64(p.ReplayCount.Load()))
 		send("prepared_transactions", "Prepared transactions that await their verdict.", prometheus.GaugeValue, float64(report.PreparedCount))
 		send("oldest_prepared_age_seconds", "Age of the oldest prepared transaction, or 0.", prometheus.GaugeValue, preparedAge)
 		send("verdict_flush_ratio", "Recent share of time in which a backlog waited for the flush of a verdict.", prometheus.GaugeValue, report.VerdictFlushShare)

@@ -1,4 +1,4 @@
-package apply
+package status
 
 import (
 	"context"
@@ -27,8 +27,8 @@ func (f *flushShare) getShare() float64 {
 	return math.Round(100*math.Float64frombits(f.bits.Load())) / 100
 }
 
-// addSample runs no query unless batches are queued.
-func (f *flushShare) addSample(ctx context.Context, conn *pgx.Conn, activity *connection.Activity) (err error) {
+// AddSample runs no query unless batches are queued.
+func (f *flushShare) AddSample(ctx context.Context, conn *pgx.Conn, activity *connection.Activity) (err error) {
 	isFlushing := false
 	if activity.AwaitCount.Load() >= schedule.MaxBatchCount/2 {
 		err = conn.QueryRow(ctx, isFlushingVerdictSQL, activity.ListWriterPIDs()).Scan(&isFlushing)

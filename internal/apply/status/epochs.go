@@ -1,23 +1,23 @@
-package apply
+package status
 
 import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/protocol"
 )
 
-func (p *statusTracker) setEpoch(epoch store.Epoch) {
+func (p *Tracker) SetEpoch(epoch store.Epoch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.epoch = epoch
 }
 
-func (p *statusTracker) getFollowedEpoch() protocol.FollowedEpoch {
+func (p *Tracker) GetFollowedEpoch() protocol.FollowedEpoch {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.followedEpoch
 }
 
-func (p *statusTracker) setFollowedEpoch(followed protocol.FollowedEpoch) {
+func (p *Tracker) SetFollowedEpoch(followed protocol.FollowedEpoch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.followedEpoch = followed

@@ -1,4 +1,4 @@
-package apply
+package status
 
 import (
 	"fmt"
@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	stepConnection = "a connection to the subscriber"
-	stepRecovery   = "the subscriber, on which it reads its position and prepares the tables"
+	StepConnection = "a connection to the subscriber"
+	StepRecovery   = "the subscriber, on which it reads its position and prepares the tables"
 )
 
 // startupWatcher reports the step in which a session has waited for its stream for silenceReportDelay. No timeout
@@ -24,8 +24,8 @@ type startupWatcher struct {
 	isSlow bool
 }
 
-// enterStep names what the session waits for. The delay runs from the first step since finishSteps.
-func (w *startupWatcher) enterStep(logger *slog.Logger, step string) {
+// EnterStep names what the session waits for. The delay runs from the first step since FinishSteps.
+func (w *startupWatcher) EnterStep(logger *slog.Logger, step string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.step = step
@@ -44,8 +44,8 @@ func (w *startupWatcher) enterStep(logger *slog.Logger, step string) {
 	w.timer = timer
 }
 
-// finishSteps follows the start of a stream, and the end of a session.
-func (w *startupWatcher) finishSteps() {
+// FinishSteps follows the start of a stream, and the end of a session.
+func (w *startupWatcher) FinishSteps() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.timer != nil {

@@ -1,0 +1,77 @@
+package status
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"pgfanout/internal/apply/connection"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/protocol"
+)
+
+const (
+	// reportInterval applies while no check succeeds, since each check triggers a report.
+	reportInterval = connection.ConfirmInterval + 50*time.Millisecond
+	ReportTimeout  = 2 * time.Second
+)
+
+// RelayClient holds the client of the current relay, and sends it the reports. It is safe for concurrent use.
+type RelayClient struct {
+	Status *Tracker
+	// PreviewXIDs passes protocol.ReportReceipt.PreviewXIDs to a speculator that waits for them.
+	PreviewXIDs chan []pg.XID
+
+	mutex  sync.Mutex // precedes that of status
+	client *protocol.Client
+}
+
+func (r *RelayClient) SetClient(client *protocol.Client) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.client != nil {
+		r.client.Close()
+	}
+	r.client = client
+	r.Status.resetCheckTimes()
+}
+
+func (r *RelayClient) GetClient() *protocol.Client {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.client
+}
+
+// SendReports runs until ctx ends. A failure is left to the stream to detect.
+func (r *RelayClient) SendReports(ctx context.Context) {
+	for {
+		select {
+		case <-r.Status.checked:
+		case <-time.After(reportInterval):
+		case <-ctx.Done():
+			return
+		}
+		r.sendReport(ctx)
+	}
+}
+
+func (r *RelayClient) sendReport(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, ReportTimeout)
+	defer cancel()
+	client := r.GetClient()
+	report := r.Status.GetReport()
+	receipt, err := client.SendReport(ctx, report)
+	if len(receipt.PreviewXIDs) > 0 && report.State == protocol.StateStreaming {
+		select {
+		case r.PreviewXIDs <- receipt.PreviewXIDs:
+		default:
+		}
+	}
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if client == r.client {
+		r.Status.recordReceipt(report.Generation, receipt.Time, err)
+		r.Status.isRelayStalled.Store(receipt.RelayStall != "")
+	}
+}
