@@ -46,7 +46,7 @@ func (s *session) admitNewSubscriber(ctx context.Context, conn *pgx.Conn) error 
 		return nil
 	}
 	// The refusal would end an applier that only has to wait for the successor of a former primary.
-	if err = s.subscriberTimeline.checkConnection(ctx, conn); err != nil {
+	if err = s.subscriberTimeline.CheckConnection(ctx, conn); err != nil {
 		return err
 	}
 	s.progress.StartSession(&order.State{}, nil)

@@ -25,6 +25,7 @@ import (
 
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/cycle"
+	"pgfanout/internal/apply/failover"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/status"
@@ -64,7 +65,7 @@ type applier struct {
 	lockOrder          lockOrder
 	editorAttempts     attemptState
 	catalogLocks       catalogLockState
-	subscriberTimeline subscriberTimeline
+	subscriberTimeline failover.Timeline
 	files              fileChecker
 	relayIndex         int
 	isUnrecordable     map[pg.OID]bool // the tables that recordBaselineColumns has omitted
@@ -94,7 +95,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))), claimedEpochs: make(chan store.Epoch, 1),
 	}
 	a.lockTimeouts.getAppliedLSN = a.progress.GetAppliedLSN
-	a.subscriberTimeline = subscriberTimeline{config: cfg, subscription: subscription}
+	a.subscriberTimeline = failover.Timeline{Config: cfg, Subscription: subscription}
 	a.relay = &status.RelayClient{Status: a.progress, PreviewXIDs: make(chan []pg.XID)}
 	a.catalogLocks.hasPrepared = a.progress.HasPrepared
 	a.files.progress = a.progress

@@ -26,10 +26,10 @@ func (a *applier) recoverState(ctx context.Context, control *connection.Control)
 	if err := store.RecordTimeline(ctx, subscriberStore.Conn); err != nil {
 		return nil, err
 	}
-	if err := a.subscriberTimeline.checkConnection(ctx, subscriberStore.Conn); err != nil {
+	if err := a.subscriberTimeline.CheckConnection(ctx, subscriberStore.Conn); err != nil {
 		return nil, err
 	}
-	a.progress.SetHasSeveralHosts(a.subscriberTimeline.latest.Timeline != 0)
+	a.progress.SetHasSeveralHosts(a.subscriberTimeline.Latest.Timeline != 0)
 	if err := a.fenceEarlierSessions(ctx, subscriberStore); err != nil {
 		return nil, err
 	}

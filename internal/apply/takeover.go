@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/internal/apply/failover"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/task"
@@ -30,7 +31,7 @@ func watchEpochs(ctx context.Context, cfg *config.Config, subscriptionName strin
 	identity := credential.Identity{Role: credential.RoleSubscription, Name: subscriptionName}
 	for claimTime := time.Now(); ctx.Err() == nil; _ = task.Sleep(ctx, epochCheckInterval) {
 		request.EpochAge = time.Since(claimTime)
-		responses, _ := sendPrimaryRequest(ctx, cfg, identity, request) // repeated if it fails
+		responses, _ := failover.SendPrimaryRequest(ctx, cfg, identity, request) // repeated if it fails
 		if slices.ContainsFunc(responses, func(response protocol.PrimaryResponse) bool { return response.HasLaterEpoch }) {
 			return sessionerror.ErrSuperseded
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/failover"
 	"pgfanout/internal/apply/sequences"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
@@ -86,7 +87,7 @@ func (p *promotion) promoteSubscriber(ctx context.Context) error {
 	_, err := apply.ReadProgress(ctx, p.subscription)
 	wasPromoted := failure.HasCode(err, failure.CodePromoted) // by a run that may have been interrupted
 	if !wasPromoted {
-		if err := p.tolerateIf(p.isForced, apply.RequireAllHosts(ctx, p.subscription)); err != nil {
+		if err := p.tolerateIf(p.isForced, failover.RequireAllHosts(ctx, p.subscription)); err != nil {
 			return err
 		}
 		if err := p.tolerateIf(p.isForced, p.waitForLastCommit(ctx)); err != nil {

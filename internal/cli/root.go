@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/failover"
 	"pgfanout/internal/config"
 )
 
@@ -189,7 +189,7 @@ func (a *application) runOnSubscriber(run func(context.Context, *config.Config, 
 }
 
 func pinPrimary(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
-	return apply.PinPrimary(ctx, cfg, subscription, selectIdentity(cfg, []string{subscription.Name}))
+	return failover.PinPrimary(ctx, cfg, subscription, selectIdentity(cfg, []string{subscription.Name}))
 }
 
 // printf writes to standard output. A write to a closed pipe raises SIGPIPE, which ends the process.

@@ -1,4 +1,4 @@
-package apply
+package failover
 
 import (
 	"cmp"
@@ -31,18 +31,18 @@ const primaryRequestTimeout = time.Second
 
 var errUnknownPrimary = errors.New("no relay has named the subscriber's primary")
 
-// subscriberTimeline keeps an applier from a former primary of its subscriber. It does nothing if the DSN has
+// Timeline keeps an applier from a former primary of its subscriber. It does nothing if the DSN has
 // one host, which a restore may move to any timeline.
-type subscriberTimeline struct {
-	config       *config.Config
-	subscription *config.Subscription
+type Timeline struct {
+	Config       *config.Config
+	Subscription *config.Subscription
 	identity     credential.Identity        // zero selects that of the subscription
-	latest       protocol.SubscriberPrimary // the last one that was accepted
+	Latest       protocol.SubscriberPrimary // the last one that was accepted
 }
 
-// checkConnection refuses a former primary, which is chosen only while its successor is unreachable. The relays
+// CheckConnection refuses a former primary, which is chosen only while its successor is unreachable. The relays
 // know the successors that earlier appliers have written.
-func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn) error {
+func (t *Timeline) CheckConnection(ctx context.Context, conn *pgx.Conn) error {
 	if sqlconn.GetTimeline(conn) == 0 {
 		return nil
 	}
@@ -50,7 +50,7 @@ func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn
 	if err != nil {
 		return err
 	}
-	expected := t.latest
+	expected := t.Latest
 	// A host is no former primary of itself, but a restore can move it to an earlier timeline.
 	if !expected.Supersedes(actual) || expected.Address == actual.Address {
 		if expected, err = t.recordPrimary(ctx, actual, ""); err != nil {
@@ -71,7 +71,7 @@ func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn
 		return fmt.Errorf("the subscriber's primary %s on timeline %d is unreachable, and %s is a former primary on timeline %d; "+
 			"start %[1]s, or if it is permanently gone, remove it from dsn and restart the applier", expected.Address, expected.Timeline, actual.Address, actual.Timeline)
 	}
-	t.latest = actual
+	t.Latest = actual
 	return nil
 }
 
@@ -80,8 +80,8 @@ const standbyProofTimeout = 3 * time.Second
 
 // isStandbyOf reports whether the host with the given address is in recovery, has never had a later timeline than primary, and has
 // received its current WAL. A host that is only demoted, or that replays an archive, can still return to a later timeline.
-func (t *subscriberTimeline) isStandbyOf(ctx context.Context, primary *pgx.Conn, address string) bool {
-	hosts, _ := listHosts(t.subscription)
+func (t *Timeline) isStandbyOf(ctx context.Context, primary *pgx.Conn, address string) bool {
+	hosts, _ := listHosts(t.Subscription)
 	index := slices.IndexFunc(hosts, func(host *pgx.ConnConfig) bool { return sqlconn.FormatHostAddress(host) == address })
 	const positionSQL = "SELECT system_identifier::text, pg_catalog.pg_current_wal_flush_lsn()::text FROM pg_catalog.pg_control_system()"
 	var systemID, startLSN, receivedLSN string
@@ -135,8 +135,8 @@ func PinPrimary(ctx context.Context, cfg *config.Config, subscription *config.Su
 	defer sqlconn.Close(conn)
 	subscription.MinTimeline = sqlconn.GetTimeline(conn)
 	subscription.PrimaryAddress = sqlconn.FormatHostAddress(conn.Config())
-	timeline := subscriberTimeline{config: cfg, subscription: subscription, identity: identity}
-	if err := timeline.checkConnection(ctx, conn); !errors.Is(err, errUnknownPrimary) {
+	timeline := Timeline{Config: cfg, Subscription: subscription, identity: identity}
+	if err := timeline.CheckConnection(ctx, conn); !errors.Is(err, errUnknownPrimary) {
 		return err
 	}
 	if err := RequireAllHosts(ctx, subscription); err != nil {
@@ -173,19 +173,19 @@ func listHosts(subscription *config.Subscription) ([]*pgx.ConnConfig, error) {
 
 // recordPrimary sends primary to all relays, and returns it unless an answer supersedes it. One relay must answer.
 // A record of standbyAddress does not count.
-func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol.SubscriberPrimary, standbyAddress string) (protocol.SubscriberPrimary, error) {
-	hosts, err := listHosts(t.subscription)
+func (t *Timeline) recordPrimary(ctx context.Context, primary protocol.SubscriberPrimary, standbyAddress string) (protocol.SubscriberPrimary, error) {
+	hosts, err := listHosts(t.Subscription)
 	if err != nil {
 		return primary, err
 	}
-	request := protocol.PrimaryRequest{SlotRequest: protocol.SlotRequest{Subscription: t.subscription.Name}, Primary: primary}
+	request := protocol.PrimaryRequest{SlotRequest: protocol.SlotRequest{Subscription: t.Subscription.Name}, Primary: primary}
 	for _, host := range hosts {
 		if address := sqlconn.FormatHostAddress(host); address != standbyAddress {
 			request.Addresses = append(request.Addresses, address)
 		}
 	}
-	identity := cmp.Or(t.identity, credential.Identity{Role: credential.RoleSubscription, Name: t.subscription.Name})
-	responses, err := sendPrimaryRequest(ctx, t.config, identity, request)
+	identity := cmp.Or(t.identity, credential.Identity{Role: credential.RoleSubscription, Name: t.Subscription.Name})
+	responses, err := SendPrimaryRequest(ctx, t.Config, identity, request)
 	latest := primary
 	for _, response := range responses {
 		if response.Supersedes(primary) && response.Timeline >= latest.Timeline {
@@ -195,8 +195,8 @@ func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol
 	return latest, err
 }
 
-// sendPrimaryRequest returns the response of each relay, which is zero if it has failed. One must answer.
-func sendPrimaryRequest(ctx context.Context, cfg *config.Config, identity credential.Identity, request protocol.PrimaryRequest) ([]protocol.PrimaryResponse, error) {
+// SendPrimaryRequest returns the response of each relay, which is zero if it has failed. One must answer.
+func SendPrimaryRequest(ctx context.Context, cfg *config.Config, identity credential.Identity, request protocol.PrimaryRequest) ([]protocol.PrimaryResponse, error) {
 	if current, err := config.Load(cfg.Path); err == nil { // relays come and go
 		cfg = current
 	}
@@ -229,20 +229,20 @@ func requestPrimary(ctx context.Context, client *protocol.Client, request protoc
 	return client.RecordPrimary(httptrace.WithClientTrace(ctx, trace), request)
 }
 
-// watchPromotions returns a restart once another host of the subscriber has been promoted, or nil when
+// WatchPromotions returns a restart once another host of the subscriber has been promoted, or nil when
 // ctx is done. The former primary may still accept the session's writes.
-func (t *subscriberTimeline) watchPromotions(ctx context.Context, progress *status.Tracker) error {
-	for t.latest.Timeline != 0 && task.Sleep(ctx, promotionCheckInterval) == nil {
+func (t *Timeline) WatchPromotions(ctx context.Context, progress *status.Tracker) error {
+	for t.Latest.Timeline != 0 && task.Sleep(ctx, promotionCheckInterval) == nil {
 		progress.StartHostCheck()
 		// The request also informs a relay that was down or has lost its disk.
-		stored, relayErr := t.recordPrimary(ctx, t.latest, "")
-		if stored.Supersedes(t.latest) {
+		stored, relayErr := t.recordPrimary(ctx, t.Latest, "")
+		if stored.Supersedes(t.Latest) {
 			return order.NewRestart("a relay reports another primary of the subscriber")
 		}
-		conn, err := connection.ConnectSubscriber(ctx, t.subscription)
+		conn, err := connection.ConnectSubscriber(ctx, t.Subscription)
 		if err == nil {
 			sqlconn.Close(conn)
-			if sqlconn.GetTimeline(conn) > t.latest.Timeline {
+			if sqlconn.GetTimeline(conn) > t.Latest.Timeline {
 				return order.NewRestart("another host of the subscriber has been promoted")
 			}
 		}
