@@ -82,6 +82,9 @@ linters:
         apply-failover:
           files: ["**/internal/apply/failover/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/tablecache }, { pkg: pgfanout/internal/apply/locks }, { pkg: pgfanout/internal/apply/alter }, { pkg: pgfanout/internal/apply/batch }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]
+        apply-tablecache:
+          files: ["**/internal/apply/tablecache/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/locks }, { pkg: pgfanout/internal/apply/alter }, { pkg: pgfanout/internal/apply/batch }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]
         schedule:
           files: ["**/internal/apply/schedule/**", "!$test"]
           list-mode: strict

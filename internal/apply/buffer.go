@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"pgfanout/internal/apply/tablecache"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -9,7 +10,7 @@ import (
 // entryBuffer holds the changes of the current entry until it is known whether they fit a batch.
 type entryBuffer struct {
 	stream   *streamReader
-	tables   *tableCache
+	tables   *tablecache.Cache
 	buffered bufferedEntry
 }
 
@@ -71,8 +72,8 @@ func (b *entryBuffer) bufferTruncate(header *entry.Header, message entry.Message
 
 // findTable returns nil if the first use of the descriptor needs the directApplier.
 func (b *entryBuffer) findTable(id schema.TableID) (*target.Table, error) {
-	if table := b.tables.getActiveModel(id); table != nil {
+	if table := b.tables.GetActiveModel(id); table != nil {
 		return table, nil
 	}
-	return b.tables.activateRecordedTable(id, b.stream.buffer)
+	return b.tables.ActivateRecordedTable(id, b.stream.buffer)
 }

@@ -4,19 +4,20 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/tablecache"
 	"pgfanout/internal/format/schema"
 )
 
 // findChangedTable returns nil unless the entry has changed the schema of a descriptor's table.
 func (e *entryEditor) findChangedTable(id schema.TableID) *changedTable {
-	if len(e.schema.changedTables) == 0 || e.tables.getSource(id) == nil {
+	if len(e.schema.changedTables) == 0 || e.tables.GetSource(id) == nil {
 		return nil
 	}
-	return e.schema.changedTables[e.tables.getSource(id).OID]
+	return e.schema.changedTables[e.tables.GetSource(id).OID]
 }
 
 // activateChangedTable first adds the table's new key if the descriptor has it, so that its changes find their rows.
-func (e *entryEditor) activateChangedTable(descriptor *cachedDescriptor, changed *changedTable) error {
+func (e *entryEditor) activateChangedTable(descriptor *tablecache.Descriptor, changed *changedTable) error {
 	change := &changed.change
 	if len(changed.addedColumns) > 0 {
 		// The publisher may have set NOT NULL only after the rows that follow.
@@ -28,7 +29,7 @@ func (e *entryEditor) activateChangedTable(descriptor *cachedDescriptor, changed
 		}
 		changed.addedColumns = nil
 	}
-	keyNumbers := descriptor.source.ListKeyNumbers()
+	keyNumbers := descriptor.Source.ListKeyNumbers()
 	if changed.isEditable && keyNumbers != nil && slices.Equal(keyNumbers, change.After.Table.ListKeyNumbers()) {
 		if err := newDDLRunner(e, change).runOptional(func(g *ddl.Generator) { g.AddKeys(change) }); err != nil {
 			return err

@@ -21,7 +21,7 @@ func (w *entryWriter) lockFirstTables(message entry.Message) error {
 	if w.hasEarlyLocks = len(names) > 0; !w.hasEarlyLocks {
 		return nil
 	}
-	altered, err := entry.ListAlteredTables(message, func(id schema.TableID) schema.TableName { return cmp.Or(w.tables.getSource(id), &schema.Table{}).Name })
+	altered, err := entry.ListAlteredTables(message, func(id schema.TableID) schema.TableName { return cmp.Or(w.tables.GetSource(id), &schema.Table{}).Name })
 	if err = cmp.Or(err, w.sendPart()); err != nil {
 		return err
 	}

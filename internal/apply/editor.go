@@ -7,6 +7,7 @@ import (
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/status"
+	"pgfanout/internal/apply/tablecache"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
@@ -34,7 +35,7 @@ type Transaction interface {
 // editorOptions has the inputs of an entryEditor.
 type editorOptions struct {
 	header       *entry.Header
-	tables       *tableCache
+	tables       *tablecache.Cache
 	sequencer    *order.Sequencer
 	logger       *slog.Logger
 	relay        *status.RelayClient

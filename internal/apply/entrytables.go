@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"pgfanout/internal/apply/sessionerror"
+	"pgfanout/internal/apply/tablecache"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -14,12 +15,12 @@ func (w *entryWriter) GetTable(id schema.TableID) (*target.Table, error) {
 	if err := w.editor.finishRefill(changed); err != nil {
 		return nil, err
 	}
-	descriptor := w.tables.descriptors[w.copy.redirectTable(id)]
+	descriptor := w.tables.Descriptors[w.copy.redirectTable(id)]
 	if descriptor == nil {
 		return nil, sessionerror.NewUnexpectedMessage("a change of table %x without its descriptor", id)
 	}
-	if descriptor.isActive {
-		return descriptor.model, nil
+	if descriptor.IsActive {
+		return descriptor.Model, nil
 	}
 	err := w.sendPart()
 	switch {
@@ -31,23 +32,23 @@ func (w *entryWriter) GetTable(id schema.TableID) (*target.Table, error) {
 			}
 			return w.activateTable(descriptor, true)
 		})
-	case w.hasEarlyLocks || w.editor.isInChangedTree(descriptor.source), // another connection could wait for the entry's lock
-		w.IsDeparted[descriptor.source.OID] && w.editor.hasChangedTables(): // or lack its change of a shared type
+	case w.hasEarlyLocks || w.editor.isInChangedTree(descriptor.Source), // another connection could wait for the entry's lock
+		w.IsDeparted[descriptor.Source.OID] && w.editor.hasChangedTables(): // or lack its change of a shared type
 		err = w.RunQueries(func() error { return w.activateTable(descriptor, true) })
 	case w.hasRunTriggers():
 		err = w.activateUnderLocks(descriptor, "")
-	case w.editor.hasSchemaChange() && w.writer != nil && descriptor.source.ID == id && (descriptor.model == nil || !descriptor.isRecorded && w.header.Kind != entry.Copy):
-		err = w.activateUnderLocks(descriptor, descriptor.source.Name.Name) // DDL on a foreign key also locks its other table
+	case w.editor.hasSchemaChange() && w.writer != nil && descriptor.Source.ID == id && (descriptor.Model == nil || !descriptor.IsRecorded && w.header.Kind != entry.Copy):
+		err = w.activateUnderLocks(descriptor, descriptor.Source.Name.Name) // DDL on a foreign key also locks its other table
 	default:
 		err = w.activateTable(descriptor, false)
 	}
-	return descriptor.model, err
+	return descriptor.Model, err
 }
 
 // hasRunTriggers reports whether the entry has written a table whose triggers or defaults can run any statement.
 func (w *entryWriter) hasRunTriggers() bool {
 	for oid := range w.writtenOIDs {
-		if table := w.tables.tables[oid]; table != nil && table.descriptors[0].model.QueryKinds != 0 {
+		if table := w.tables.Tables[oid]; table != nil && table.Descriptors[0].Model.QueryKinds != 0 {
 			return true
 		}
 	}
@@ -56,7 +57,7 @@ func (w *entryWriter) hasRunTriggers() bool {
 
 // activateUnderLocks uses the entry's transaction if that has an exclusive lock, for which another connection could wait.
 // Unless tableName is "", only the partition trees of the tables with that unqualified name count.
-func (w *entryWriter) activateUnderLocks(descriptor *cachedDescriptor, tableName string) error {
+func (w *entryWriter) activateUnderLocks(descriptor *tablecache.Descriptor, tableName string) error {
 	var hasLock bool
 	err := w.RunQueries(func() error {
 		const query = `SELECT EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
@@ -65,7 +66,7 @@ func (w *entryWriter) activateUnderLocks(descriptor *cachedDescriptor, tableName
 		if err := w.Store.Conn.QueryRow(w.SessionContext, query, tableName).Scan(&hasLock); !hasLock {
 			return err
 		}
-		w.tables.provisionalSources = append(w.tables.provisionalSources, descriptor.source)
+		w.tables.ProvisionalSources = append(w.tables.ProvisionalSources, descriptor.Source)
 		return w.activateTable(descriptor, true)
 	})
 	if err != nil || hasLock {
@@ -74,21 +75,21 @@ func (w *entryWriter) activateUnderLocks(descriptor *cachedDescriptor, tableName
 	return w.activateTable(descriptor, false)
 }
 
-func (w *entryWriter) activateTable(descriptor *cachedDescriptor, isUncommitted bool) error {
-	if descriptor.model == nil {
-		model, err := w.loadModel(descriptor.source, isUncommitted)
+func (w *entryWriter) activateTable(descriptor *tablecache.Descriptor, isUncommitted bool) error {
+	if descriptor.Model == nil {
+		model, err := w.loadModel(descriptor.Source, isUncommitted)
 		if err != nil {
 			return err
 		}
-		w.tables.addModel(model, isUncommitted)
+		w.tables.AddModel(model, isUncommitted)
 	}
-	w.tables.activateDescriptor(descriptor)
+	w.tables.ActivateDescriptor(descriptor)
 	// A copy records its tables in its own transaction, once it has seen that it may write them.
-	if descriptor.isRecorded || w.header.Kind == entry.Copy {
+	if descriptor.IsRecorded || w.header.Kind == entry.Copy {
 		return nil
 	}
-	descriptor.isRecorded = true
-	return w.recordTable(descriptor.model)
+	descriptor.IsRecorded = true
+	return w.recordTable(descriptor.Model)
 }
 
 func (w *entryWriter) loadModel(source *schema.Table, isUncommitted bool) (model *target.Table, err error) {

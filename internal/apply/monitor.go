@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/tablecache"
 	"pgfanout/internal/base/netio"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -65,7 +66,7 @@ type monitor struct {
 	*connection.Connector
 	progress *status.Tracker
 	files    *fileChecker
-	tables   *tableCache
+	tables   *tablecache.Cache
 	cleanups <-chan order.Cleanup
 	restarts *restartHistory
 
@@ -98,7 +99,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		return err
 	}
 	if start := time.Now(); start.After(m.nextTableCheck) {
-		hasChanged, err := m.tables.hasTableChanged(ctx, m.conn)
+		hasChanged, err := m.tables.HasTableChanged(ctx, m.conn)
 		if err == nil && !hasChanged {
 			hasChanged, err = m.needsRestorer(ctx)
 		}

@@ -6,6 +6,7 @@ import (
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/status"
+	"pgfanout/internal/apply/tablecache"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
@@ -16,7 +17,7 @@ import (
 // entryOptions has the parts of a session that every entry uses.
 type entryOptions struct {
 	control      *connection.Control
-	tables       *tableCache
+	tables       *tablecache.Cache
 	sequencer    *order.Sequencer
 	logger       *slog.Logger
 	relay        *status.RelayClient

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/connection"
+	"pgfanout/internal/apply/tablecache"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 )
@@ -22,9 +23,9 @@ const (
 // after that time without input.
 type idleHandler func() (timeout time.Duration, err error)
 
-// streamReader splits the stream into messages, and passes the table descriptors to a tableCache.
+// streamReader splits the stream into messages, and passes the table descriptors to a tablecache.Cache.
 type streamReader struct {
-	tables     *tableCache
+	tables     *tablecache.Cache
 	handleIdle idleHandler
 	omissions  omissionFilter
 	// admitBuffer may delay a received buffer, or end the stream before it.
@@ -44,7 +45,7 @@ type streamReader struct {
 	largeBufferRead chan struct{}
 }
 
-func newStreamReader(tables *tableCache, handleIdle idleHandler) *streamReader {
+func newStreamReader(tables *tablecache.Cache, handleIdle idleHandler) *streamReader {
 	return &streamReader{tables: tables, handleIdle: handleIdle, timer: time.NewTimer(time.Hour), largeBufferRead: make(chan struct{}, 1)}
 }
 
@@ -106,7 +107,7 @@ func (r *streamReader) ReadMessage() (entry.Message, error) {
 		if err != nil || message.GetKind() != entry.MessageTable {
 			return message, err
 		}
-		if _, err = r.tables.addSource(message); err != nil {
+		if _, err = r.tables.AddSource(message); err != nil {
 			return nil, err
 		}
 	}

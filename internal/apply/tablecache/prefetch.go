@@ -1,4 +1,4 @@
-package apply
+package tablecache
 
 import (
 	"context"
@@ -15,39 +15,39 @@ import (
 // maxPrefetchCount is the number of tables whose definitions are read within one connection.ControlTimeout.
 const maxPrefetchCount = 500
 
-// activateRecordedTable activates a descriptor while batches run, which spares a session one wait for all
+// ActivateRecordedTable activates a descriptor while batches run, which spares a session one wait for all
 // batches for each of its tables. It returns nil if the descriptor needs entryWriter.GetTable.
-func (t *tableCache) activateRecordedTable(id schema.TableID, unread []byte) (*target.Table, error) {
-	descriptor := t.descriptors[id]
+func (t *Cache) ActivateRecordedTable(id schema.TableID, unread []byte) (*target.Table, error) {
+	descriptor := t.Descriptors[id]
 	if descriptor.needsPrefetch() {
 		ids, err := t.addBufferedSources(unread)
 		if err == nil {
-			err = t.prefetchTables(append(ids, id))
+			err = t.PrefetchTables(append(ids, id))
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	if descriptor == nil || !descriptor.isRecorded || len(t.listConflictingDescriptors(descriptor)) > 0 {
+	if descriptor == nil || !descriptor.IsRecorded || len(t.listConflictingDescriptors(descriptor)) > 0 {
 		return nil, nil
 	}
-	t.activateDescriptor(descriptor)
-	return descriptor.model, nil
+	t.ActivateDescriptor(descriptor)
+	return descriptor.Model, nil
 }
 
-func (d *cachedDescriptor) needsPrefetch() bool {
-	return d != nil && d.model == nil && !d.skipsPrefetch
+func (d *Descriptor) needsPrefetch() bool {
+	return d != nil && d.Model == nil && !d.skipsPrefetch
 }
 
 // addBufferedSources adds the descriptors in the unread part of the buffer, and returns their IDs.
-func (t *tableCache) addBufferedSources(buffer []byte) (ids []schema.TableID, err error) {
+func (t *Cache) addBufferedSources(buffer []byte) (ids []schema.TableID, err error) {
 	for len(buffer) > 0 {
 		var message entry.Message
 		if message, buffer, err = entry.CutMessage(buffer); err != nil {
 			return nil, err
 		}
 		if message.GetKind() == entry.MessageTable {
-			id, err := t.addSource(message)
+			id, err := t.AddSource(message)
 			if err != nil {
 				return nil, err
 			}
@@ -57,14 +57,14 @@ func (t *tableCache) addBufferedSources(buffer []byte) (ids []schema.TableID, er
 	return ids, nil
 }
 
-// prefetchTables adds the descriptors that have no model to prefetched. If the subscriber rejects the
+// PrefetchTables adds the descriptors that have no model to prefetched. If the subscriber rejects the
 // read, each table is loaded at its first use, so that the error stops only the entry that needs the table.
-func (t *tableCache) prefetchTables(ids []schema.TableID) error {
+func (t *Cache) PrefetchTables(ids []schema.TableID) error {
 	var sources []*schema.Table
 	for _, id := range ids {
-		if descriptor := t.descriptors[id]; descriptor.needsPrefetch() && !t.alteredSources[descriptor.source.OID] {
+		if descriptor := t.Descriptors[id]; descriptor.needsPrefetch() && !t.alteredSources[descriptor.Source.OID] {
 			descriptor.skipsPrefetch = true
-			sources = append(sources, descriptor.source)
+			sources = append(sources, descriptor.Source)
 		}
 	}
 	for chunk := range slices.Chunk(sources, maxPrefetchCount) {
@@ -76,7 +76,7 @@ func (t *tableCache) prefetchTables(ids []schema.TableID) error {
 	return nil
 }
 
-func (t *tableCache) prefetchSources(ctx context.Context, sources []*schema.Table) error {
+func (t *Cache) prefetchSources(ctx context.Context, sources []*schema.Table) error {
 	tables, err := target.Prefetch(ctx, t.Store.Conn, sources)
 	if err != nil {
 		return err
@@ -99,8 +99,8 @@ func (t *tableCache) prefetchSources(ctx context.Context, sources []*schema.Tabl
 		return err
 	}
 	for _, table := range tables {
-		t.addModel(table, false)
-		t.descriptors[table.Source.ID].isRecorded = isRecorded(table, records[table.OID]) && !mayOverlap[table.Source.Name]
+		t.AddModel(table, false)
+		t.Descriptors[table.Source.ID].IsRecorded = isRecorded(table, records[table.OID]) && !mayOverlap[table.Source.Name]
 	}
 	return nil
 }
