@@ -85,6 +85,9 @@ linters:
         apply-tablecache:
           files: ["**/internal/apply/tablecache/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/locks }, { pkg: pgfanout/internal/apply/alter }, { pkg: pgfanout/internal/apply/batch }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]
+        apply-locks:
+          files: ["**/internal/apply/locks/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/alter }, { pkg: pgfanout/internal/apply/batch }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]
         schedule:
           files: ["**/internal/apply/schedule/**", "!$test"]
           list-mode: strict

@@ -26,6 +26,7 @@ import (
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/failover"
+	"pgfanout/internal/apply/locks"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/status"
@@ -61,10 +62,10 @@ type applier struct {
 	epoch              store.Epoch
 	claimedEpochs      chan store.Epoch // passes epoch to watchEpochs, once a relay has admitted a stream
 	memory             order.Memory
-	lockTimeouts       lockTimeoutPolicy
-	lockOrder          lockOrder
+	lockTimeouts       locks.TimeoutPolicy
+	lockOrder          locks.Order
 	editorAttempts     attemptState
-	catalogLocks       catalogLockState
+	catalogLocks       locks.CatalogState
 	subscriberTimeline failover.Timeline
 	files              fileChecker
 	relayIndex         int
@@ -94,10 +95,10 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		config: cfg, subscription: subscription, initialSubscription: subscription, logger: logger, progress: status.NewTracker(name),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))), claimedEpochs: make(chan store.Epoch, 1),
 	}
-	a.lockTimeouts.getAppliedLSN = a.progress.GetAppliedLSN
+	a.lockTimeouts.GetAppliedLSN = a.progress.GetAppliedLSN
 	a.subscriberTimeline = failover.Timeline{Config: cfg, Subscription: subscription}
 	a.relay = &status.RelayClient{Status: a.progress, PreviewXIDs: make(chan []pg.XID)}
-	a.catalogLocks.hasPrepared = a.progress.HasPrepared
+	a.catalogLocks.HasPrepared = a.progress.HasPrepared
 	a.files.progress = a.progress
 	a.files.relay = a.relay
 	a.files.logger = a.logger
@@ -145,11 +146,11 @@ func (a *applier) runSessions(ctx context.Context) error {
 				continue
 			}
 		}
-		if timeout, isTimeout := errors.AsType[*lockTimeoutError](err); isTimeout {
-			if timeout.duration >= stallReportDelay {
-				a.recordFailure(timeout.toStop(), start, &retries)
+		if timeout, isTimeout := errors.AsType[*locks.TimeoutError](err); isTimeout {
+			if timeout.Duration >= locks.StallReportDelay {
+				a.recordFailure(timeout.ToStop(), start, &retries)
 			}
-			if task.Sleep(ctx, lockRetryDelay) != nil {
+			if task.Sleep(ctx, locks.RetryDelay) != nil {
 				return nil
 			}
 			continue

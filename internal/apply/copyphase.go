@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/locks"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/base/sqlconn"
@@ -82,7 +83,7 @@ type copyFallbacks struct {
 // is reported only after the fallbacks, which need no new snapshot, and one copyReloading.
 func (a *copyAttempt) finishSession(err error, hasReachedCopyEntry bool) error {
 	stop, isStop := errors.AsType[*sessionerror.Stop](err)
-	_, isLockTimeout := errors.AsType[*lockTimeoutError](err)
+	_, isLockTimeout := errors.AsType[*locks.TimeoutError](err)
 	_, needsReplay := errors.AsType[*sessionerror.Replay](err)
 	if protocol.HasCode(err, protocol.CodeBlocked) {
 		a.wasSwitchRefused = true

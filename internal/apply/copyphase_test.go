@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/locks"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/protocol"
@@ -18,9 +19,9 @@ func TestRestartBeforeTheCopyEntryKeepsTheSnapshot(t *testing.T) {
 	}{
 		"restart":                        {order.NewRestart("test"), false, copySwitching},
 		"failed batch":                   {&sessionerror.Replay{Cause: io.EOF}, false, copySwitching},
-		"lock timeout":                   {&lockTimeoutError{}, false, copySwitching},
+		"lock timeout":                   {&locks.TimeoutError{}, false, copySwitching},
 		"restart at the Copy entry":      {order.NewRestart("test"), true, copyRefreshing},
-		"lock timeout of the Copy entry": {&lockTimeoutError{}, true, copyRefreshing},
+		"lock timeout of the Copy entry": {&locks.TimeoutError{}, true, copyRefreshing},
 		"failed connection":              {io.EOF, false, copyRefreshing},
 		"held stream":                    {sessionerror.ErrStreamHeld, false, copyReloading},
 		"outdated table":                 {protocol.NewError(protocol.CodeCopyOutdated, "DDL"), false, copyRepairing},

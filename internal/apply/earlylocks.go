@@ -16,7 +16,7 @@ func (w *entryWriter) lockFirstTables(message entry.Message) error {
 	if w.lockOrder == nil || w.writer == nil {
 		return nil
 	}
-	names := w.lockOrder.takeTables()
+	names := w.lockOrder.TakeTables()
 	w.lockOrder = nil
 	if w.hasEarlyLocks = len(names) > 0; !w.hasEarlyLocks {
 		return nil

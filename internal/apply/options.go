@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"pgfanout/internal/apply/connection"
+	"pgfanout/internal/apply/locks"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/tablecache"
@@ -24,9 +25,9 @@ type entryOptions struct {
 	info         *protocol.StreamInfo
 	subscription *config.Subscription
 	attempt      *copyAttempt
-	// editorAttempts and lockOrder outlast the session.
+	// editorAttempts and locks.Order outlast the session.
 	editorAttempts *attemptState
-	lockOrder      *lockOrder
+	lockOrder      *locks.Order
 }
 
 // newEntryWriter returns the writer of one entry. Only a Copy entry calls OpenWriter.

@@ -73,7 +73,7 @@ func (a *applier) readState(ctx context.Context, control *connection.Control) (*
 	if err != nil {
 		return nil, err
 	}
-	crashState.MayHaveLostPrepares = crashState.MayHaveLostPrepares || a.catalogLocks.hasRolledBack
+	crashState.MayHaveLostPrepares = crashState.MayHaveLostPrepares || a.catalogLocks.HasRolledBack
 	sequencer, err := order.Recover(ctx, order.Options{
 		Store: subscriberStore, RunWithTimeout: control.RunWithTimeout, Memory: &a.memory, CrashState: crashState,
 		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.replayed, IsCoalescing: a.subscription.IsCoalescing(),
@@ -91,7 +91,7 @@ func (a *applier) readState(ctx context.Context, control *connection.Control) (*
 	if err != nil {
 		return nil, err
 	}
-	a.catalogLocks.hasRolledBack = false
+	a.catalogLocks.HasRolledBack = false
 	if err = subscriberStore.RebindRestoredColumns(ctx); err != nil {
 		return nil, err
 	}

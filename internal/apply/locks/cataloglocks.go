@@ -1,4 +1,4 @@
-package apply
+package locks
 
 import (
 	"context"
@@ -17,25 +17,25 @@ const (
 	catalogLockPauseFactor = 100
 )
 
-// catalogLockState is the state of lockWatcher.releaseCatalogLocks. It outlasts sessions.
-type catalogLockState struct {
-	hasPrepared   func() bool
+// CatalogState is the state of Watcher.releaseCatalogLocks. It outlasts sessions.
+type CatalogState struct {
+	HasPrepared   func() bool
 	nextCheckTime time.Time
-	// hasRolledBack makes the next session prepare the missing transactions again.
-	hasRolledBack bool
+	// HasRolledBack makes the next session prepare the missing transactions again.
+	HasRolledBack bool
 }
 
 // releaseCatalogLocks rolls back the prepared transactions for which a command such as VACUUM FULL of a catalog waits. One
 // whose DDL or trigger has queried that catalog keeps its lock, and no new connection, record or verdict would pass the command.
-func (w *lockWatcher) releaseCatalogLocks() error {
-	state := w.catalogLocks
+func (w *Watcher) releaseCatalogLocks() error {
+	state := w.CatalogLocks
 	start := time.Now()
-	if start.Before(state.nextCheckTime) || !state.hasPrepared() {
+	if start.Before(state.nextCheckTime) || !state.HasPrepared() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(w.connector.Ctx, connection.ControlTimeout)
+	ctx, cancel := context.WithTimeout(w.Connector.Ctx, connection.ControlTimeout)
 	defer cancel()
-	holders, err := w.connector.Store.ID.ListCatalogLockHolders(ctx, w.conn)
+	holders, err := w.Connector.Store.ID.ListCatalogLockHolders(ctx, w.conn)
 	state.nextCheckTime = time.Now().Add(max(minCatalogLockCheckInterval, min(catalogLockPauseFactor*time.Since(start), connection.StallTimeout)))
 	if len(holders) == 0 {
 		return err
@@ -43,7 +43,7 @@ func (w *lockWatcher) releaseCatalogLocks() error {
 	if holders = slices.DeleteFunc(holders, func(holder store.CatalogLockHolder) bool { return !holder.IsBlocking }); len(holders) == 0 {
 		return w.terminateBackends(ctx, nil) // fills the backend's caches
 	}
-	state.hasRolledBack = true
+	state.HasRolledBack = true
 	err = w.terminateWriters(order.NewRestart("a prepared transaction locks a system catalog"))
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), sqlconn.ConnectTimeout)
 	defer cancel()
@@ -56,10 +56,10 @@ func (w *lockWatcher) releaseCatalogLocks() error {
 }
 
 // prepareCatalogLockCheck fills the backend's caches for releaseCatalogLocks.
-func (w *lockWatcher) prepareCatalogLockCheck() error {
-	ctx, cancel := context.WithTimeout(w.connector.Ctx, connection.ControlTimeout)
+func (w *Watcher) prepareCatalogLockCheck() error {
+	ctx, cancel := context.WithTimeout(w.Connector.Ctx, connection.ControlTimeout)
 	defer cancel()
-	if _, err := w.connector.Store.ID.ListCatalogLockHolders(ctx, w.conn); err != nil {
+	if _, err := w.Connector.Store.ID.ListCatalogLockHolders(ctx, w.conn); err != nil {
 		return err
 	}
 	return w.terminateBackends(ctx, nil)

@@ -1,4 +1,4 @@
-package apply
+package locks
 
 import (
 	"slices"
@@ -14,45 +14,45 @@ import (
 const (
 	minLockTimeout = 250 * time.Millisecond
 	maxLockTimeout = 8 * time.Second
-	// lockRetryDelay is the time for which the queries that were queued run before the next attempt.
-	lockRetryDelay = time.Second
+	// RetryDelay is the time for which the queries that were queued run before the next attempt.
+	RetryDelay = time.Second
 )
 
-// lockTimeoutError ends a session whose lock request has made other processes wait.
-type lockTimeoutError struct {
+// TimeoutError ends a session whose lock request has made other processes wait.
+type TimeoutError struct {
 	cause    *failure.Error
 	wait     *store.LockWait
 	lsn      pg.LSN        // the applied position
-	duration time.Duration // that lock waits have cost at that position
+	Duration time.Duration // that lock waits have cost at that position
 }
 
-func (e *lockTimeoutError) Error() string { return e.cause.Error() }
+func (e *TimeoutError) Error() string { return e.cause.Error() }
 
-// toStop returns the error to report until the position advances.
-func (e *lockTimeoutError) toStop() *sessionerror.Stop {
+// ToStop returns the error to report until the position advances.
+func (e *TimeoutError) ToStop() *sessionerror.Stop {
 	return &sessionerror.Stop{State: protocol.StateBlocked, Lsn: e.lsn, IsAtEntry: true, Text: e.Error(), Cause: e.cause}
 }
 
-// lockTimeoutPolicy limits the time for which queries queue behind DDL or TRUNCATE that waits for another
+// TimeoutPolicy limits the time for which queries queue behind DDL or TRUNCATE that waits for another
 // process. Unlike lock_timeout, it lets a request keep its position while it delays nobody.
 //
 // No timeout passes a deadlock or one long query, so it stays short in the former, and while a holder remains from the
 // previous attempt. Queries that overlap each other are passed only by a timeout above their duration, so otherwise it doubles.
-type lockTimeoutPolicy struct {
-	getAppliedLSN func() pg.LSN
+type TimeoutPolicy struct {
+	GetAppliedLSN func() pg.LSN
 
 	// The other fields describe the attempts at lsn.
 	lsn      pg.LSN
 	timeout  time.Duration
 	holders  []string // at the last timeout that has doubled
-	last     *lockTimeoutError
+	last     *TimeoutError
 	lastTime time.Time
 }
 
 // checkWaits returns nil unless the session must release its locks. sessionPIDs has all of its backends.
-func (p *lockTimeoutPolicy) checkWaits(graph *waitGraph, sessionPIDs []int64) *lockTimeoutError {
-	if lsn := p.getAppliedLSN(); lsn != p.lsn || p.timeout == 0 {
-		*p = lockTimeoutPolicy{getAppliedLSN: p.getAppliedLSN, lsn: lsn, timeout: minLockTimeout}
+func (p *TimeoutPolicy) checkWaits(graph *waitGraph, sessionPIDs []int64) *TimeoutError {
+	if lsn := p.GetAppliedLSN(); lsn != p.lsn || p.timeout == 0 {
+		*p = TimeoutPolicy{GetAppliedLSN: p.GetAppliedLSN, lsn: lsn, timeout: minLockTimeout}
 	}
 	wait := graph.findExternalWait(minLockTimeout)
 	if wait == nil || len(wait.Holders) == 0 {
@@ -72,15 +72,15 @@ func (p *lockTimeoutPolicy) checkWaits(graph *waitGraph, sessionPIDs []int64) *l
 		duration = timeout
 	}
 	if p.last != nil && hasAnyHolder(wait, p.last.wait.Holders) {
-		duration = p.last.duration + time.Since(p.lastTime)
+		duration = p.last.Duration + time.Since(p.lastTime)
 	} else if p.last != nil {
-		duration += p.last.duration + lockRetryDelay
+		duration += p.last.Duration + RetryDelay
 	}
 	if !isWaitFutile {
 		p.timeout = min(2*p.timeout, maxLockTimeout)
 		p.holders = wait.Holders
 	}
-	p.last = &lockTimeoutError{cause: graph.describeWait(wait), wait: wait, lsn: p.lsn, duration: duration}
+	p.last = &TimeoutError{cause: graph.describeWait(wait), wait: wait, lsn: p.lsn, Duration: duration}
 	p.lastTime = time.Now()
 	return p.last
 }

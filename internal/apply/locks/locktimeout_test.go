@@ -1,4 +1,4 @@
-package apply
+package locks
 
 import (
 	"testing"
@@ -9,7 +9,7 @@ import (
 )
 
 // measureTimeout returns the time for which a reader queues behind the applier's request before that is withdrawn.
-func measureTimeout(policy *lockTimeoutPolicy, holder string) (duration time.Duration) {
+func measureTimeout(policy *TimeoutPolicy, holder string) (duration time.Duration) {
 	const ownPID, holderPID, readerPID = 1, 2, 3
 	for duration = minLockTimeout / 2; duration < time.Minute; duration *= 2 {
 		graph := &waitGraph{ownPIDs: []int64{ownPID}, waits: map[int64]*store.LockWait{
@@ -25,7 +25,7 @@ func measureTimeout(policy *lockTimeoutPolicy, holder string) (duration time.Dur
 
 func TestLockTimeoutGrowsOnlyForChangingHolders(t *testing.T) {
 	var lsn pg.LSN
-	policy := &lockTimeoutPolicy{getAppliedLSN: func() pg.LSN { return lsn }}
+	policy := &TimeoutPolicy{GetAppliedLSN: func() pg.LSN { return lsn }}
 	for index, attempt := range []struct {
 		lsn            pg.LSN
 		holder         string
@@ -40,11 +40,11 @@ func TestLockTimeoutGrowsOnlyForChangingHolders(t *testing.T) {
 
 func TestOutageBetweenAttemptsCountsOnlyForRemainingHolder(t *testing.T) {
 	for holder, expectsReport := range map[string]bool{"first": true, "second": false} {
-		policy := &lockTimeoutPolicy{getAppliedLSN: func() pg.LSN { return 0 }}
+		policy := &TimeoutPolicy{GetAppliedLSN: func() pg.LSN { return 0 }}
 		measureTimeout(policy, "first")
 		policy.lastTime = policy.lastTime.Add(-time.Minute)
-		if measureTimeout(policy, holder); policy.last.duration >= stallReportDelay != expectsReport {
-			t.Errorf("holder %s: expected a report: %t, actual duration %s", holder, expectsReport, policy.last.duration)
+		if measureTimeout(policy, holder); policy.last.Duration >= StallReportDelay != expectsReport {
+			t.Errorf("holder %s: expected a report: %t, actual duration %s", holder, expectsReport, policy.last.Duration)
 		}
 	}
 }

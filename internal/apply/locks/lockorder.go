@@ -1,4 +1,4 @@
-package apply
+package locks
 
 import (
 	"slices"
@@ -8,19 +8,19 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// lockOrder makes an entry that locks several tables exclusively follow the order of the subscriber's queries.
+// Order makes an entry that locks several tables exclusively follow the order of the subscriber's queries.
 //
 // In another order, a query holds one table and waits for a second that the entry has locked. If such queries
 // run constantly, every attempt ends in that deadlock. The next attempt therefore locks the query's table first, together with
 // all others that it is known to alter, each of which could otherwise cost another attempt.
-type lockOrder struct {
+type Order struct {
 	mutex sync.Mutex
 	// next has the first tables of the next attempt, and taken those of the current one.
 	next, taken []schema.TableName
 }
 
 // recordTimeout precedes the end of the attempt that has the given wait.
-func (o *lockOrder) recordTimeout(graph *waitGraph, wait *store.LockWait) {
+func (o *Order) recordTimeout(graph *waitGraph, wait *store.LockWait) {
 	if !wait.ExcludesReaders() {
 		return
 	}
@@ -33,7 +33,7 @@ func (o *lockOrder) recordTimeout(graph *waitGraph, wait *store.LockWait) {
 	}
 }
 
-func (o *lockOrder) takeTables() []schema.TableName {
+func (o *Order) TakeTables() []schema.TableName {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.taken, o.next = o.next, nil

@@ -1,4 +1,4 @@
-package apply
+package locks
 
 import (
 	"context"
@@ -28,40 +28,40 @@ const waitEventsSQL = `SELECT bool_or((is_locked OR wait_event_type = 'Client' O
 	FROM pg_catalog.pg_stat_get_activity(NULL), LATERAL (SELECT wait_event_type = 'Lock' AND wait_event NOT IN ` + store.StatementLockTypes + `) flags (is_locked)
 	WHERE pid = ANY ($1::int8[])`
 
-// lockWatcher ends two kinds of lock wait.
+// Watcher ends two kinds of lock wait.
 //
 // It cancels a wait that cannot end: one for a later transaction of the stream, or for a prepared transaction,
 // whose verdict may come later in the stream. The server's deadlock detection needs a second for the former, and
 // does not see the latter.
 //
-// It ends the session if a wait for another process makes further processes wait; see lockTimeoutPolicy.
-type lockWatcher struct {
-	connector    *connection.Connector
-	timeouts     *lockTimeoutPolicy
-	order        *lockOrder
-	catalogLocks *catalogLockState
-	// endSession must precede the termination of the writers, so that their errors are not taken for the cause.
-	endSession func(cause error)
-	// isAlone is set while an entry is applied alone, during which the control connection can wait too.
-	isAlone atomic.Bool
+// It ends the session if a wait for another process makes further processes wait; see TimeoutPolicy.
+type Watcher struct {
+	Connector    *connection.Connector
+	Timeouts     *TimeoutPolicy
+	Order        *Order
+	CatalogLocks *CatalogState
+	// EndSession must precede the termination of the writers, so that their errors are not taken for the cause.
+	EndSession func(cause error)
+	// IsAlone is set while an entry is applied alone, during which the control connection can wait too.
+	IsAlone atomic.Bool
 	conn    *pgx.Conn
 }
 
-// watchLocks runs until the session ends.
-func (w *lockWatcher) watchLocks() (err error) {
+// WatchLocks runs until the session ends.
+func (w *Watcher) WatchLocks() (err error) {
 	// By the time of a lock wait, the subscriber may have no free connection.
-	if w.conn, err = w.connector.JoinSession("SET plan_cache_mode = force_generic_plan"); err != nil {
+	if w.conn, err = w.Connector.JoinSession("SET plan_cache_mode = force_generic_plan"); err != nil {
 		return err
 	}
 	defer sqlconn.Close(w.conn)
 	if err = w.prepareCatalogLockCheck(); err != nil {
 		return err
 	}
-	activity := w.connector.Activity
+	activity := w.Connector.Activity
 	interval := minLockCheckInterval
 	var lastResponseCount int64
 	var waitDuration time.Duration
-	for task.Sleep(w.connector.Ctx, interval) == nil {
+	for task.Sleep(w.Connector.Ctx, interval) == nil {
 		if err := w.releaseCatalogLocks(); err != nil {
 			return err
 		}
@@ -75,7 +75,7 @@ func (w *lockWatcher) watchLocks() (err error) {
 		}
 		waitDuration += interval
 		interval = min(2*interval, maxLockCheckInterval)
-		if !isAwaiting && !w.isAlone.Load() {
+		if !isAwaiting && !w.IsAlone.Load() {
 			waitDuration = 0
 		} else if isAwaiting || waitDuration >= maxLockCheckInterval {
 			if err := w.checkLockWaits(); err != nil {
@@ -86,13 +86,13 @@ func (w *lockWatcher) watchLocks() (err error) {
 	return nil
 }
 
-func (w *lockWatcher) checkLockWaits() (err error) {
-	ctx, cancel := context.WithTimeout(w.connector.Ctx, connection.ControlTimeout)
+func (w *Watcher) checkLockWaits() (err error) {
+	ctx, cancel := context.WithTimeout(w.Connector.Ctx, connection.ControlTimeout)
 	defer cancel()
-	pids := w.connector.Activity.ListWriterPIDs()
-	isAlone := w.isAlone.Load()
+	pids := w.Connector.Activity.ListWriterPIDs()
+	isAlone := w.IsAlone.Load()
 	if isAlone {
-		pids = append(pids, int64(sqlconn.GetBackendPID(w.connector.Store.Conn.PgConn())))
+		pids = append(pids, int64(sqlconn.GetBackendPID(w.Connector.Store.Conn.PgConn())))
 	}
 	var isRunning, awaitsAdvisoryLock, awaitsOtherLock bool
 	err = sqlconn.QueryAsLogin(ctx, w.conn, waitEventsSQL, pids, &isRunning, &awaitsAdvisoryLock, &awaitsOtherLock)
@@ -100,11 +100,11 @@ func (w *lockWatcher) checkLockWaits() (err error) {
 		return err
 	}
 	graph := waitGraph{ownPIDs: pids}
-	if graph.waits, err = w.connector.Store.ID.ListLockWaits(ctx, w.conn); err != nil {
+	if graph.waits, err = w.Connector.Store.ID.ListLockWaits(ctx, w.conn); err != nil {
 		return err
 	}
-	if timeout := w.timeouts.checkWaits(&graph, w.connector.Activity.ListBackendPIDs()); timeout != nil {
-		w.order.recordTimeout(&graph, timeout.wait)
+	if timeout := w.Timeouts.checkWaits(&graph, w.Connector.Activity.ListBackendPIDs()); timeout != nil {
+		w.Order.recordTimeout(&graph, timeout.wait)
 		return w.terminateWriters(timeout)
 	}
 	waiters := graph.listOwnWaits()
@@ -112,17 +112,17 @@ func (w *lockWatcher) checkLockWaits() (err error) {
 	if isRunning || canEnd || len(waiters) == 0 || isAlone && len(blockingLSNs) == 0 && waiters[0].Duration < finalLockTimeout {
 		return nil
 	}
-	return w.connector.Activity.LockCancellation.CancelWaits(ctx, w.conn, waiters, blockingLSNs)
+	return w.Connector.Activity.LockCancellation.CancelWaits(ctx, w.conn, waiters, blockingLSNs)
 }
 
 // terminateWriters releases their locks at once. A waiting backend does not notice that its connection is closed.
-func (w *lockWatcher) terminateWriters(cause error) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.connector.Ctx), sqlconn.ConnectTimeout)
+func (w *Watcher) terminateWriters(cause error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.Connector.Ctx), sqlconn.ConnectTimeout)
 	defer cancel()
-	w.endSession(cause)
-	return w.terminateBackends(ctx, w.connector.Activity.ListWriterPIDs())
+	w.EndSession(cause)
+	return w.terminateBackends(ctx, w.Connector.Activity.ListWriterPIDs())
 }
 
-func (w *lockWatcher) terminateBackends(ctx context.Context, pids []int64) error {
+func (w *Watcher) terminateBackends(ctx context.Context, pids []int64) error {
 	return sqlconn.QueryAsLogin(ctx, w.conn, "SELECT count(pg_catalog.pg_terminate_backend(pid)) FROM pg_catalog.unnest($1::int4[]) pid", pids, nil)
 }

@@ -1,4 +1,4 @@
-package apply
+package locks
 
 import (
 	"context"
@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// stallReportDelay is how long the confirmed position stands still before the applier looks for the cause.
-	stallReportDelay   = 4 * time.Second
+	// StallReportDelay is how long the confirmed position stands still before the applier looks for the cause.
+	StallReportDelay   = 4 * time.Second
 	stallCheckInterval = 500 * time.Millisecond
 	// minStallWaitDuration is the duration from which a wait counts as the cause.
 	minStallWaitDuration = 3 * time.Second
@@ -36,12 +36,12 @@ var longStatementSQL = fmt.Sprintf(`SELECT coalesce((SELECT pg_catalog.format('p
 	FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[]) AND state = 'active' AND query_start < pg_catalog.now() - interval '%d ms'
 		AND wait_event_type IS DISTINCT FROM 'Lock' AND query NOT LIKE '%%pgfanout.await\_%%' ORDER BY query_start LIMIT 1), '')`, minStallWaitDuration.Milliseconds())
 
-// stallWatcher reports why a session that has not failed makes no progress. It opens a connection only
+// StallWatcher reports why a session that has not failed makes no progress. It opens a connection only
 // during a stall, because all others of the session can be part of it.
-type stallWatcher struct {
-	subscription *config.Subscription
-	progress     *status.Tracker
-	activity     *connection.Activity
+type StallWatcher struct {
+	Subscription *config.Subscription
+	Progress     *status.Tracker
+	Activity     *connection.Activity
 
 	conn *pgx.Conn
 	// standbyWaiters is the last result of standbyWaitSQL. Without track_activities, the server has no start time of a wait.
@@ -52,49 +52,49 @@ type stallWatcher struct {
 	lastLockWait    *failure.Error
 }
 
-// watchProgress runs until ctx ends.
-func (w *stallWatcher) watchProgress(ctx context.Context) {
+// WatchProgress runs until ctx ends.
+func (w *StallWatcher) WatchProgress(ctx context.Context) {
 	defer w.closeConnection()
-	lastMark := w.progress.GetConfirmed()
+	lastMark := w.Progress.GetConfirmed()
 	advancedAt := time.Now()
 	var lastResponseCount int64
 	for task.Sleep(ctx, stallCheckInterval) == nil {
-		if count := w.activity.ResponseCount.Load(); count != lastResponseCount {
+		if count := w.Activity.ResponseCount.Load(); count != lastResponseCount {
 			lastResponseCount = count
 			w.lockWaitSamples = 0
 		}
-		if mark := w.progress.GetConfirmed(); mark != lastMark {
+		if mark := w.Progress.GetConfirmed(); mark != lastMark {
 			lastMark = mark
 			advancedAt = time.Now()
-			w.progress.SetStall(nil, "")
+			w.Progress.SetStall(nil, "")
 			w.closeConnection()
 		}
-		if time.Since(advancedAt) < stallReportDelay || w.progress.IsIdle(stallReportDelay) {
+		if time.Since(advancedAt) < StallReportDelay || w.Progress.IsIdle(StallReportDelay) {
 			continue
 		}
 		// The session's own connections report an unreachable subscriber.
 		if cause, longStatement, err := w.readStall(ctx); err != nil {
 			w.closeConnection()
 		} else {
-			w.progress.SetStall(cause, longStatement)
+			w.Progress.SetStall(cause, longStatement)
 		}
 	}
 }
 
 // readStall returns the result of readCause, or else describes a long statement. That can be at work or hang, so it is no failure.
-func (w *stallWatcher) readStall(ctx context.Context) (cause *failure.Error, longStatement string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, stallReportDelay)
+func (w *StallWatcher) readStall(ctx context.Context) (cause *failure.Error, longStatement string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, StallReportDelay)
 	defer cancel()
 	if cause, err = w.readCause(ctx); cause == nil && err == nil {
-		err = sqlconn.QueryAsLogin(ctx, w.conn, longStatementSQL, w.activity.ListWriterPIDs(), &longStatement)
+		err = sqlconn.QueryAsLogin(ctx, w.conn, longStatementSQL, w.Activity.ListWriterPIDs(), &longStatement)
 	}
 	return cause, longStatement, err
 }
 
 // readCause returns nil if no backend of the session waits for anything else.
-func (w *stallWatcher) readCause(ctx context.Context) (*failure.Error, error) {
+func (w *StallWatcher) readCause(ctx context.Context) (*failure.Error, error) {
 	if w.conn == nil {
-		conn, err := connection.ConnectSubscriber(ctx, w.subscription)
+		conn, err := connection.ConnectSubscriber(ctx, w.Subscription)
 		if err != nil {
 			return nil, err
 		}
@@ -103,7 +103,7 @@ func (w *stallWatcher) readCause(ctx context.Context) (*failure.Error, error) {
 	var standbyNames string
 	earlierWaiters := w.standbyWaiters
 	w.standbyWaiters = nil
-	graph := waitGraph{ownPIDs: w.activity.ListBackendPIDs()}
+	graph := waitGraph{ownPIDs: w.Activity.ListBackendPIDs()}
 	err := sqlconn.QueryAsLogin(ctx, w.conn, standbyWaitSQL, graph.ownPIDs, &standbyNames, &w.standbyWaiters)
 	if err != nil {
 		return nil, err
@@ -127,7 +127,7 @@ func (w *stallWatcher) readCause(ctx context.Context) (*failure.Error, error) {
 	return nil, err
 }
 
-func (w *stallWatcher) closeConnection() {
+func (w *StallWatcher) closeConnection() {
 	if w.conn != nil {
 		sqlconn.Close(w.conn)
 		w.conn = nil
