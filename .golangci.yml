@@ -88,6 +88,9 @@ linters:
         apply-locks:
           files: ["**/internal/apply/locks/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/alter }, { pkg: pgfanout/internal/apply/batch }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]
+        apply-alter:
+          files: ["**/internal/apply/alter/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/batch }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]
         schedule:
           files: ["**/internal/apply/schedule/**", "!$test"]
           list-mode: strict

@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pgfanout/internal/apply/alter"
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/failover"
@@ -64,7 +65,7 @@ type applier struct {
 	memory             order.Memory
 	lockTimeouts       locks.TimeoutPolicy
 	lockOrder          locks.Order
-	editorAttempts     attemptState
+	editorAttempts     alter.AttemptState
 	catalogLocks       locks.CatalogState
 	subscriberTimeline failover.Timeline
 	files              fileChecker

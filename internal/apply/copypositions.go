@@ -24,7 +24,7 @@ func (w *copyWriter) queueTablePositions() {
 			w.Store.ID.QueueDeparture(w.writer.Conn, entry.Departure{Table: position.OID})
 		}
 	}
-	for _, departure := range w.editor.copy.departures {
+	for _, departure := range w.editor.Copy.Departures {
 		if !w.IsForgotten[departure.Table] {
 			w.Store.ID.QueueDeparture(w.writer.Conn, departure)
 		}

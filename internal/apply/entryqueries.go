@@ -37,7 +37,7 @@ func (w *entryWriter) queryRecords(id schema.TableID, run func(context.Context, 
 	query := func() error {
 		return w.RunWithTimeout(func(ctx context.Context) error { return run(ctx, w.Store.Conn) })
 	}
-	if !w.editor.mayHaveChangedRecords(id) {
+	if !w.editor.MayHaveChangedRecords(id) {
 		return query()
 	}
 	return w.RunQueries(query)

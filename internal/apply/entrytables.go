@@ -11,8 +11,8 @@ import (
 )
 
 func (w *entryWriter) GetTable(id schema.TableID) (*target.Table, error) {
-	changed := w.editor.findChangedTable(id)
-	if err := w.editor.finishRefill(changed); err != nil {
+	changed := w.editor.FindChangedTable(id)
+	if err := w.editor.FinishRefill(changed); err != nil {
 		return nil, err
 	}
 	descriptor := w.tables.Descriptors[w.copy.redirectTable(id)]
@@ -27,17 +27,17 @@ func (w *entryWriter) GetTable(id schema.TableID) (*target.Table, error) {
 	case err != nil:
 	case changed != nil:
 		err = w.RunQueries(func() error {
-			if err := w.editor.activateChangedTable(descriptor, changed); err != nil {
+			if err := w.editor.ActivateChangedTable(descriptor, changed); err != nil {
 				return err
 			}
 			return w.activateTable(descriptor, true)
 		})
-	case w.hasEarlyLocks || w.editor.isInChangedTree(descriptor.Source), // another connection could wait for the entry's lock
-		w.IsDeparted[descriptor.Source.OID] && w.editor.hasChangedTables(): // or lack its change of a shared type
+	case w.hasEarlyLocks || w.editor.IsInChangedTree(descriptor.Source), // another connection could wait for the entry's lock
+		w.IsDeparted[descriptor.Source.OID] && w.editor.HasChangedTables(): // or lack its change of a shared type
 		err = w.RunQueries(func() error { return w.activateTable(descriptor, true) })
 	case w.hasRunTriggers():
 		err = w.activateUnderLocks(descriptor, "")
-	case w.editor.hasSchemaChange() && w.writer != nil && descriptor.Source.ID == id && (descriptor.Model == nil || !descriptor.IsRecorded && w.header.Kind != entry.Copy):
+	case w.editor.HasSchemaChange() && w.writer != nil && descriptor.Source.ID == id && (descriptor.Model == nil || !descriptor.IsRecorded && w.header.Kind != entry.Copy):
 		err = w.activateUnderLocks(descriptor, descriptor.Source.Name.Name) // DDL on a foreign key also locks its other table
 	default:
 		err = w.activateTable(descriptor, false)
@@ -98,7 +98,7 @@ func (w *entryWriter) loadModel(source *schema.Table, isUncommitted bool) (model
 		return locked.MapDescriptor(source)
 	}
 	err = w.RunWithTimeout(func(ctx context.Context) error {
-		if source, err = w.editor.resolveRetiredName(ctx, source); err == nil {
+		if source, err = w.editor.ResolveRetiredName(ctx, source); err == nil {
 			model, err = target.Load(ctx, w.Store.Conn, source)
 		}
 		return err
@@ -111,7 +111,7 @@ func (w *entryWriter) recordTable(table *target.Table) error {
 	if err := w.RequireOriginalTable(table); err != nil {
 		return err
 	}
-	if err := w.editor.requireNoOverlap(table.Source.Name); err != nil {
+	if err := w.editor.RequireNoOverlap(table.Source.Name); err != nil {
 		return err
 	}
 	if err := w.RequireReplaceable(table); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/alter"
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
@@ -233,7 +234,7 @@ func (c *fileChecker) classifyTables(ctx context.Context, conn *pgx.Conn, id sto
 	defer cancel()
 	slice, relayErr := c.relay.GetClient().GetOrigins(relayCtx, c.progress.Subscription)
 	var findings fileFindings
-	isInSlice := func(name schema.TableName) bool { return relayErr != nil || containsTable(slice, name.Quote()) }
+	isInSlice := func(name schema.TableName) bool { return relayErr != nil || alter.ContainsTable(slice, name.Quote()) }
 	for _, table := range tables {
 		switch {
 		case !isInSlice(table.Name):

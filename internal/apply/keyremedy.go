@@ -24,7 +24,7 @@ func (w *entryWriter) addKeyRemedy(table *target.Table, err error) error {
 	}); readErr != nil || repairSQL == "" {
 		return err
 	}
-	w.editor.markRepairHarmless()
+	w.editor.MarkRepairHarmless()
 	return failure.New(failure.CodeConflict, "%s (SQLSTATE %s); the publisher's table had no such key at the last resync, so drop it unless it is the subscriber's own",
 		raised.Message, raised.Code).WithTable(table.Source.Name).WithRepairSQL(repairSQL)
 }

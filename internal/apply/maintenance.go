@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/alter"
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
@@ -186,7 +187,7 @@ func (m *Maintenance) RecordColumns(ctx context.Context, client *protocol.Client
 	}
 	tables, err := m.Store.ListUnrecordedTables(ctx)
 	if err == nil {
-		_, err = recordColumns(ctx, m.Store, client, subscriptionName, m.State, tables, store.MarkerAdopted)
+		_, err = alter.RecordColumns(ctx, m.Store, client, subscriptionName, m.State, tables, store.MarkerAdopted)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package apply
 import (
 	"log/slog"
 
+	"pgfanout/internal/apply/alter"
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/locks"
 	"pgfanout/internal/apply/order"
@@ -26,7 +27,7 @@ type entryOptions struct {
 	subscription *config.Subscription
 	attempt      *copyAttempt
 	// editorAttempts and locks.Order outlast the session.
-	editorAttempts *attemptState
+	editorAttempts *alter.AttemptState
 	lockOrder      *locks.Order
 }
 
@@ -38,9 +39,9 @@ func (o entryOptions) newEntryWriter(current order.Entry, openWriter func() (*ta
 		Control: o.control, partWriter: parts, tables: o.tables, sequencer: o.sequencer, logger: o.logger, relay: o.relay, info: o.info,
 		locked: map[schema.TableName]*target.Table{}, lockOrder: o.lockOrder,
 	}
-	w.editor = newEntryEditor(w, editorOptions{
-		header: current.Header, tables: o.tables, sequencer: o.sequencer, logger: o.logger, relay: o.relay, info: o.info, subscription: o.subscription, attempts: o.editorAttempts,
-		copy: copyInput{settings: o.attempt.settings, staged: o.attempt.staged, hasEntryFailed: o.attempt.hasEntryFailed, mayLackPartition: o.attempt.mayLackPartition},
+	w.editor = alter.NewEditor(w, alter.Options{
+		Header: current.Header, Tables: o.tables, Sequencer: o.sequencer, Logger: o.logger, Relay: o.relay, Info: o.info, Subscription: o.subscription, Attempts: o.editorAttempts,
+		Copy: alter.CopyInput{Settings: o.attempt.settings, Staged: o.attempt.staged, HasEntryFailed: o.attempt.hasEntryFailed, MayLackPartition: o.attempt.mayLackPartition},
 	})
 	w.copy = &copyWriter{
 		editor: w.editor, Control: o.control, partWriter: parts, copyAttempt: *o.attempt, entry: w, tables: o.tables, sequencer: o.sequencer, logger: o.logger,
@@ -49,8 +50,8 @@ func (o entryOptions) newEntryWriter(current order.Entry, openWriter func() (*ta
 	return w
 }
 
-// recordBaseline calls entryEditor.recordBaseline at the position of state, outside any entry.
+// recordBaseline calls alter.Editor.RecordBaseline at the position of state, outside any entry.
 func (o entryOptions) recordBaseline(changes []schema.TableChange, state *order.State) error {
 	header := &entry.Header{Kind: entry.Commit, LSN: state.Position.LSN, EndLSN: state.Position.LSN}
-	return o.newEntryWriter(order.Entry{Header: header}, nil).editor.recordBaseline(changes, state)
+	return o.newEntryWriter(order.Entry{Header: header}, nil).editor.RecordBaseline(changes, state)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"pgfanout/internal/apply/alter"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
@@ -44,7 +45,7 @@ func (w *entryWriter) addRangeRemedy(statement plan.Statement, err error) error 
 		return err
 	}
 	if outdated != nil {
-		return failure.New(failure.CodeConflict, "%s (SQLSTATE %s); the cause is the range of %s, %s", raised.Message, raised.Code, outdated.NameSQL, outdatedBoundRemedy).
+		return failure.New(failure.CodeConflict, "%s (SQLSTATE %s); the cause is the range of %s, %s", raised.Message, raised.Code, outdated.NameSQL, alter.OutdatedBoundRemedy).
 			WithTable(table.Source.Name).WithRepairSQL(outdated.DetachSQL)
 	}
 	effect, repairSQL := "detaches it, so that only the detached table keeps its rows", removed.DetachSQL

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/alter"
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
@@ -54,5 +55,5 @@ func (r *objectRestorer) restoreAbandoned(ctx context.Context, records *store.St
 	if err != nil {
 		return err
 	}
-	return restoreDroppedObjects(ctx, records, objects)
+	return alter.RestoreDroppedObjects(ctx, records, objects)
 }
