@@ -91,6 +91,9 @@ linters:
         apply-alter:
           files: ["**/internal/apply/alter/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/batch }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]
+        apply-batch:
+          files: ["**/internal/apply/batch/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]
         schedule:
           files: ["**/internal/apply/schedule/**", "!$test"]
           list-mode: strict

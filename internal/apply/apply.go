@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pgfanout/internal/apply/alter"
+	"pgfanout/internal/apply/batch"
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/failover"
@@ -82,7 +83,7 @@ type applier struct {
 	localWrites    target.LocalWriteDetector
 	cycles         cycle.Detector
 	poolLimit      connection.PoolLimit
-	replays        replayPolicy
+	replays        batch.ReplayPolicy
 }
 
 // Run applies the named subscription until ctx ends, its slot is lost (ErrLost), or another applier
@@ -138,7 +139,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 		if replay, needsReplay := errors.AsType[*sessionerror.Replay](err); needsReplay {
 			a.logger.Info("a batch failed; replaying its transactions one by one", "end_lsn", replay.EndLSN, "cause", sessionerror.DescribeCause(replay.Cause))
 			a.progress.ReplayCount.Add(1)
-			a.replays.recordFailure(replay, time.Now())
+			a.replays.RecordFailure(replay, time.Now())
 			continue
 		}
 		if restart, isRestart := errors.AsType[*order.Restart](err); isRestart {

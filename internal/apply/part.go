@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pgfanout/internal/apply/batch"
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
@@ -89,7 +90,7 @@ func (w *partWriter) addOperation(table *target.Table, operation target.Operatio
 
 // countChange follows addOperation, and sends the part if it is full.
 func (w *partWriter) countChange(message entry.Message) error {
-	if w.partSize += getChangeSize(message); w.partSize >= maxPartSize {
+	if w.partSize += batch.GetChangeSize(message); w.partSize >= maxPartSize {
 		return w.sendPart()
 	}
 	return nil
@@ -186,7 +187,7 @@ func (w *partWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
 // prepareWrites ends the transaction of a Prepare entry.
 func (w *partWriter) prepareWrites(id store.ID, lastDepartureLSN pg.LSN) error {
 	return w.finishWrites(func(conn *pipeline.Conn) {
-		(&prepareTransaction{header: *w.header, lastDepartureLSN: lastDepartureLSN}).queueStart(conn, id, 0)
+		(&batch.PrepareTransaction{Header: *w.header, LastDepartureLSN: lastDepartureLSN}).QueueStart(conn, id, 0)
 		conn.QueueUnnamed()
 	})
 }

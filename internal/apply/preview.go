@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/batch"
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/sessionerror"
@@ -104,7 +105,7 @@ func (w *previewWriter) writeStream(ctx context.Context, stream *protocol.Stream
 			return err
 		}
 		buffers = append(buffers, messages)
-		if receivedSize += len(messages); receivedSize <= maxBufferedSize {
+		if receivedSize += len(messages); receivedSize <= batch.MaxBufferedSize {
 			continue
 		}
 		for _, messages := range buffers {
@@ -195,7 +196,7 @@ func (w *previewWriter) writeRow(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	operation := newOperation(message, row)
+	operation := batch.NewOperation(message, row)
 	if runsSubscriberCode(table, &operation) {
 		return errSpeculationUnusable
 	}

@@ -76,7 +76,7 @@ func (a *applier) readState(ctx context.Context, control *connection.Control) (*
 	crashState.MayHaveLostPrepares = crashState.MayHaveLostPrepares || a.catalogLocks.HasRolledBack
 	sequencer, err := order.Recover(ctx, order.Options{
 		Store: subscriberStore, RunWithTimeout: control.RunWithTimeout, Memory: &a.memory, CrashState: crashState,
-		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.replayed, IsCoalescing: a.subscription.IsCoalescing(),
+		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.Replayed, IsCoalescing: a.subscription.IsCoalescing(),
 		OnAdoptedEnd: a.progress.RemoveAdopted,
 		OnRollback: func(count int) {
 			a.logger.Warn("rolling back prepared transactions whose locks are needed; they are prepared again, unless a copy has their outcome", "count", count)

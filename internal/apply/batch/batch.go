@@ -1,4 +1,4 @@
-package apply
+package batch
 
 import (
 	"context"
@@ -31,9 +31,9 @@ const (
 // batcher plans the rows of entries, merges consecutive commits, and submits them to the scheduler. It
 // implements order.Batcher.
 type batcher struct {
-	*entryBuffer
+	*EntryBuffer
 	executor *executor
-	replays  *replayPolicy
+	replays  *ReplayPolicy
 
 	planner, preparePlanner plan.Planner
 
@@ -45,8 +45,8 @@ type batcher struct {
 	hasPrepares    bool
 }
 
-func newBatcher(buffer *entryBuffer, executor *executor, replays *replayPolicy, completedSequence int64) *batcher {
-	b := &batcher{entryBuffer: buffer, executor: executor, replays: replays, openSequence: completedSequence}
+func NewBatcher(buffer *EntryBuffer, executor *executor, replays *ReplayPolicy, completedSequence int64) *batcher {
+	b := &batcher{EntryBuffer: buffer, executor: executor, replays: replays, openSequence: completedSequence}
 	b.preparePlanner.Earlier = &b.planner
 	b.openBatch(0)
 	return b
@@ -88,30 +88,30 @@ func (b *batcher) NeedsOwnBatch() bool { return b.open.size > 0 && b.isEntryIsol
 
 // isEntryIsolated gives up time offsets after repeated failures, such as those of a CHECK that compares the column with now().
 func (b *batcher) isEntryIsolated() bool {
-	return b.buffered.isIsolated(b.planner.UniqueOrder != plan.UniqueOrderByStream)
+	return b.Buffered.isIsolated(b.planner.UniqueOrder != plan.UniqueOrderByStream)
 }
 
 func (b *batcher) IsFull() bool { return b.open.size >= b.fullSize || b.open.rows.IsFull() }
 
 func (b *batcher) PlanCommit() error {
-	if !b.isEntryIsolated() && b.buffered.setTimeOffset(b.open.lastTimeOffset+1) {
+	if !b.isEntryIsolated() && b.Buffered.setTimeOffset(b.open.lastTimeOffset+1) {
 		b.open.lastTimeOffset++
 	}
 	return b.planBuffered(&b.planner, b.open.rows)
 }
 
 func (b *batcher) planBuffered(planner *plan.Planner, rows *plan.Batch) error {
-	b.open.size += b.buffered.size
-	err := b.buffered.planChanges(planner, rows)
-	b.buffered.clearChanges()
+	b.open.size += b.Buffered.Size
+	err := b.Buffered.planChanges(planner, rows)
+	b.Buffered.ClearChanges()
 	return err
 }
 
 // PlanPrepare plans the rows as if they followed the open batch and a verdict, and then lowers their dependencies.
 func (b *batcher) PlanPrepare(header *entry.Header, maxIndex schedule.CommitIndex) (schedule.Changes, order.Keys, error) {
 	b.hasPrepares = true
-	changeCount := len(b.buffered.changes)
-	prepare := &prepareTransaction{header: *header, lastDepartureLSN: b.tables.LastDepartureLSN}
+	changeCount := len(b.Buffered.Changes)
+	prepare := &PrepareTransaction{Header: *header, LastDepartureLSN: b.Tables.LastDepartureLSN}
 	prepare.rows = plan.NewBatch(b.openSequence+1, b.replays.isRowByRow(time.Now()), changeCount)
 	if err := b.planBuffered(&b.preparePlanner, prepare.rows); err != nil {
 		return schedule.Changes{}, nil, err
@@ -139,8 +139,8 @@ func (b *batcher) SubmitPrepare(lsn pg.LSN, dependency schedule.CommitIndex, cha
 	b.executor.callScheduler(func(scheduler *schedule.Scheduler) { scheduler.SubmitPrepare(lsn, dependency, changes) })
 }
 
-// submitDueBatch is the streamReader's idleHandler.
-func (b *batcher) submitDueBatch(sequencer *order.Sequencer) (delay time.Duration, err error) {
+// SubmitDueBatch is the streamReader's idleHandler.
+func (b *batcher) SubmitDueBatch(sequencer *order.Sequencer) (delay time.Duration, err error) {
 	switch sequencer.GetOpenBatch() {
 	case order.HasNothing:
 		return 0, nil

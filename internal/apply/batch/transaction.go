@@ -1,4 +1,4 @@
-package apply
+package batch
 
 import (
 	"pgfanout/internal/apply/order"
@@ -66,34 +66,34 @@ func (b *batchTransaction) describeFailure(err error) error {
 	}
 }
 
-// prepareTransaction is one Prepare entry.
-type prepareTransaction struct {
+// PrepareTransaction is one Prepare entry.
+type PrepareTransaction struct {
 	plannedRows
-	header           entry.Header
-	lastDepartureLSN pg.LSN // see connection.Control
+	Header           entry.Header
+	LastDepartureLSN pg.LSN // see connection.Control
 }
 
-func (p *prepareTransaction) queueFirstStatement(conn *pipeline.Conn, id store.ID) {
-	p.queueStart(conn, id, id.GetPrepareWakeLock(p.header.LSN))
+func (p *PrepareTransaction) queueFirstStatement(conn *pipeline.Conn, id store.ID) {
+	p.QueueStart(conn, id, id.GetPrepareWakeLock(p.Header.LSN))
 }
 
-// queueStart queues the marker, and parses PREPARE TRANSACTION as the unnamed statement.
-func (p *prepareTransaction) queueStart(conn *pipeline.Conn, id store.ID, wakeLock store.WakeLock) {
-	id.QueueMarker(conn, p.header.LSN, order.NewIdentity(p.header.Time), wakeLock)
-	if p.header.LSN < p.lastDepartureLSN {
-		id.QueueResentTransaction(conn, p.header.LSN)
+// QueueStart queues the marker, and parses PREPARE TRANSACTION as the unnamed statement.
+func (p *PrepareTransaction) QueueStart(conn *pipeline.Conn, id store.ID, wakeLock store.WakeLock) {
+	id.QueueMarker(conn, p.Header.LSN, order.NewIdentity(p.Header.Time), wakeLock)
+	if p.Header.LSN < p.LastDepartureLSN {
+		id.QueueResentTransaction(conn, p.Header.LSN)
 	}
-	conn.ParseUnnamed(store.GetPrepareSQL(p.header.GID))
+	conn.ParseUnnamed(store.GetPrepareSQL(p.Header.GID))
 }
 
-func (p *prepareTransaction) queueTwoPhaseCommands(conn *pipeline.Conn, id store.ID) {
+func (p *PrepareTransaction) queueTwoPhaseCommands(conn *pipeline.Conn, id store.ID) {
 	conn.QueueUnnamed()
-	id.GetPrepareWakeLock(p.header.LSN).QueueUnlock(conn)
+	id.GetPrepareWakeLock(p.Header.LSN).QueueUnlock(conn)
 }
 
-func (p *prepareTransaction) describeFailure(err error) error {
+func (p *PrepareTransaction) describeFailure(err error) error {
 	if sessionerror.IsRejection(err) {
-		return &sessionerror.Replay{StartLSN: p.header.LSN, EndLSN: p.header.EndLSN, Cause: err}
+		return &sessionerror.Replay{StartLSN: p.Header.LSN, EndLSN: p.Header.EndLSN, Cause: err}
 	}
 	return err
 }

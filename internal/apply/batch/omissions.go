@@ -1,4 +1,4 @@
-package apply
+package batch
 
 import (
 	"crypto/sha256"
@@ -11,7 +11,7 @@ import (
 
 // omissionFilter removes or replaces the messages of a stream whose rows `pgfanout repair` found absent.
 type omissionFilter struct {
-	pending store.Omissions
+	Pending store.Omissions
 	header  entry.Header // of the current entry
 	// nextEndLSN is a lower bound of the EndLSN of the pending omissions that have a CopyRequest.
 	nextEndLSN pg.LSN
@@ -19,7 +19,7 @@ type omissionFilter struct {
 
 // filterMessage returns the message to apply, or nil. It must see every message of the stream, in order.
 func (f *omissionFilter) filterMessage(message entry.Message) entry.Message {
-	if len(f.pending) == 0 {
+	if len(f.Pending) == 0 {
 		return message
 	}
 	switch message.GetKind() {
@@ -33,10 +33,10 @@ func (f *omissionFilter) filterMessage(message entry.Message) entry.Message {
 		}
 	case entry.MessageUpdate, entry.MessageDelete:
 		digest := sha256.Sum256(message)
-		omission, isPending := f.pending[digest]
+		omission, isPending := f.Pending[digest]
 		// A Copy entry has the transactions of a held stream without their headers.
 		if isPending && (f.header.Kind == entry.Copy || f.header.XID == omission.XID && f.header.LSN < omission.EndLSN) {
-			delete(f.pending, digest)
+			delete(f.Pending, digest)
 			return omission.Replacement
 		}
 	}
@@ -49,11 +49,11 @@ func (f *omissionFilter) findCopyRequest() entry.Message {
 		return nil
 	}
 	f.nextEndLSN = math.MaxUint64
-	for digest, omission := range f.pending {
+	for digest, omission := range f.Pending {
 		switch {
 		case omission.CopyRequest == nil:
 		case f.header.Kind == entry.CommitPrepared && f.header.XID == omission.XID: // an earlier session has prepared it
-			delete(f.pending, digest)
+			delete(f.Pending, digest)
 		case omission.EndLSN <= f.header.EndLSN && (f.header.Kind == entry.Commit || f.header.Kind == entry.Heartbeat):
 			return omission.CopyRequest
 		default:

@@ -1,4 +1,4 @@
-package apply
+package batch
 
 import (
 	"context"
@@ -27,13 +27,13 @@ type idleHandler func() (timeout time.Duration, err error)
 type streamReader struct {
 	tables     *tablecache.Cache
 	handleIdle idleHandler
-	omissions  omissionFilter
-	// admitBuffer may delay a received buffer, or end the stream before it.
-	admitBuffer func([]byte) error
+	Omissions  omissionFilter
+	// AdmitBuffer may delay a received buffer, or end the stream before it.
+	AdmitBuffer func([]byte) error
 
-	buffers   chan []byte
-	err       error  // set before buffers is closed
-	hasFailed bool   // ReadMessage has returned err
+	Buffers   chan []byte
+	Err       error  // set before buffers is closed
+	HasFailed bool   // ReadMessage has returned err
 	buffer    []byte // the unread part of the current buffer
 	// unread is a stack of buffers that precede buffer. Their descriptors and omissions are processed.
 	unread [][]byte
@@ -45,30 +45,30 @@ type streamReader struct {
 	largeBufferRead chan struct{}
 }
 
-func newStreamReader(tables *tablecache.Cache, handleIdle idleHandler) *streamReader {
+func NewStreamReader(tables *tablecache.Cache, handleIdle idleHandler) *streamReader {
 	return &streamReader{tables: tables, handleIdle: handleIdle, timer: time.NewTimer(time.Hour), largeBufferRead: make(chan struct{}, 1)}
 }
 
-// openQueue must precede each receiveBuffers, whose caller then closes buffers.
-func (r *streamReader) openQueue() {
-	r.buffers = make(chan []byte, receiveQueueLength)
-	r.hasFailed = false
+// OpenQueue must precede each ReceiveBuffers, whose caller then closes buffers.
+func (r *streamReader) OpenQueue() {
+	r.Buffers = make(chan []byte, receiveQueueLength)
+	r.HasFailed = false
 }
 
-// receiveBuffers runs in a goroutine of its own until the stream fails or ctx ends.
-func (r *streamReader) receiveBuffers(ctx context.Context, stream *protocol.Stream, observe func([]byte)) (hasRelayFailed bool) {
+// ReceiveBuffers runs in a goroutine of its own until the stream fails or ctx ends.
+func (r *streamReader) ReceiveBuffers(ctx context.Context, stream *protocol.Stream, observe func([]byte)) (hasRelayFailed bool) {
 	for {
 		buffer, err := stream.Receive()
 		if err != nil {
-			r.err = err
+			r.Err = err
 			return ctx.Err() == nil
 		}
-		if r.err = r.admitBuffer(buffer); r.err != nil {
+		if r.Err = r.AdmitBuffer(buffer); r.Err != nil {
 			return false
 		}
 		observe(buffer)
 		isLarge := len(buffer) > maxQueuedBufferSize
-		connection.SendValue(ctx, r.buffers, buffer)
+		connection.SendValue(ctx, r.Buffers, buffer)
 		if isLarge {
 			select {
 			case <-r.largeBufferRead:
@@ -76,7 +76,7 @@ func (r *streamReader) receiveBuffers(ctx context.Context, stream *protocol.Stre
 			}
 		}
 		if ctx.Err() != nil {
-			r.err = context.Cause(ctx)
+			r.Err = context.Cause(ctx)
 			return false
 		}
 	}
@@ -100,7 +100,7 @@ func (r *streamReader) ReadMessage() (entry.Message, error) {
 		message, rest, err := entry.CutMessage(r.buffer)
 		r.buffer = rest
 		if err == nil {
-			if message = r.omissions.filterMessage(message); message == nil {
+			if message = r.Omissions.filterMessage(message); message == nil {
 				continue
 			}
 		}
@@ -125,8 +125,8 @@ func (r *streamReader) PeekMessages() []byte { return r.buffer }
 
 // PeekLaterBuffers returns up to receiveQueueLength buffers.
 func (r *streamReader) PeekLaterBuffers() [][]byte {
-	for len(r.buffers) > 0 && len(r.peeked) < receiveQueueLength {
-		r.peeked = append(r.peeked, <-r.buffers)
+	for len(r.Buffers) > 0 && len(r.peeked) < receiveQueueLength {
+		r.peeked = append(r.peeked, <-r.Buffers)
 	}
 	return r.peeked
 }
@@ -150,7 +150,7 @@ func (r *streamReader) waitForBuffer() error {
 		return nil
 	}
 	var expired <-chan time.Time
-	if len(r.buffers) == 0 {
+	if len(r.Buffers) == 0 {
 		timeout, err := r.handleIdle()
 		if err != nil {
 			return err
@@ -161,10 +161,10 @@ func (r *streamReader) waitForBuffer() error {
 		}
 	}
 	select {
-	case buffer, isOpen := <-r.buffers:
+	case buffer, isOpen := <-r.Buffers:
 		if !isOpen {
-			r.hasFailed = true
-			return r.err
+			r.HasFailed = true
+			return r.Err
 		}
 		r.setBuffer(buffer)
 	case <-expired:

@@ -1,4 +1,4 @@
-package apply
+package batch
 
 import (
 	"context"
@@ -35,13 +35,13 @@ type executor struct {
 	waitEnded     chan struct{}
 }
 
-func newExecutor(group *connection.TaskGroup, connector *connection.Connector, limits schedule.Limits, completedSequence int64, publishBatch func(*order.Batch)) *executor {
+func NewExecutor(group *connection.TaskGroup, connector *connection.Connector, limits schedule.Limits, completedSequence int64, publishBatch func(*order.Batch)) *executor {
 	scheduler := schedule.New(limits, completedSequence)
 	return &executor{group: group, connector: connector, publishBatch: publishBatch, scheduler: scheduler, workers: make([]*worker, limits.MaxWorkerCount)}
 }
 
-// reserveWorker connects worker 0 before its first use, by when the subscriber may have no free connection.
-func (e *executor) reserveWorker() { e.callScheduler(func(*schedule.Scheduler) { e.startWorker(0) }) }
+// ReserveWorker connects worker 0 before its first use, by when the subscriber may have no free connection.
+func (e *executor) ReserveWorker() { e.callScheduler(func(*schedule.Scheduler) { e.startWorker(0) }) }
 
 var clockStart = time.Now()
 
@@ -117,10 +117,10 @@ func (e *executor) waitUntil(condition func(*schedule.Scheduler) bool) error {
 	return e.group.WaitUntilClosed(waitEnded)
 }
 
-// acquireIdleWriter returns the connection of the first worker, whose caches are the warmest. The scheduler must be
+// AcquireIdleWriter returns the connection of the first worker, whose caches are the warmest. The scheduler must be
 // drained for as long as the caller uses it.
-func (e *executor) acquireIdleWriter() (*target.Writer, error) {
-	e.reserveWorker()
+func (e *executor) AcquireIdleWriter() (*target.Writer, error) {
+	e.ReserveWorker()
 	select {
 	case writer := <-e.workers[0].idleWriter:
 		return writer, nil

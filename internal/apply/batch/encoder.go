@@ -1,4 +1,4 @@
-package apply
+package batch
 
 import (
 	"slices"
@@ -56,7 +56,7 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 	}
 	conn := e.writer.Conn
 	conn.Begin()
-	_, e.waits.IsInPrepare = current.(*prepareTransaction)
+	_, e.waits.IsInPrepare = current.(*PrepareTransaction)
 	if hasStep(steps, schedule.EndPrepared) {
 		current.(*batchTransaction).parseVerdict(conn, 0) // before the waits
 	}

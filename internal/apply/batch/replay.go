@@ -1,4 +1,4 @@
-package apply
+package batch
 
 import (
 	"time"
@@ -20,9 +20,9 @@ const (
 	rowByRowDuration   = 30 * time.Second
 )
 
-// replayPolicy is what the applier has learned from failed batches.
-type replayPolicy struct {
-	replayed       order.LSNRange // the entries that are applied alone and one row at a time
+// ReplayPolicy is what the applier has learned from failed batches.
+type ReplayPolicy struct {
+	Replayed       order.LSNRange // the entries that are applied alone and one row at a time
 	lastFailedLSN  pg.LSN         // the end of the last failed batch
 	uniqueOrder    plan.UniqueOrder
 	expirationTime time.Time // of uniqueOrder
@@ -32,11 +32,11 @@ type replayPolicy struct {
 	rowByRowEndTime    time.Time
 }
 
-func (p *replayPolicy) recordFailure(failure *sessionerror.Replay, now time.Time) {
+func (p *ReplayPolicy) RecordFailure(failure *sessionerror.Replay, now time.Time) {
 	isOutdated := target.IsOutdatedModel(failure.Cause)
 	// Most first failures are false, and batches in the next order find that out much faster than a replay.
 	if !isOutdated && p.getUniqueOrder(now) != plan.UniqueOrderNone || failure.StartLSN <= p.lastFailedLSN {
-		p.replayed = order.LSNRange{StartLSN: failure.StartLSN, EndLSN: failure.EndLSN}
+		p.Replayed = order.LSNRange{StartLSN: failure.StartLSN, EndLSN: failure.EndLSN}
 	}
 	if isOutdated {
 		p.lastFailedLSN = failure.EndLSN
@@ -51,7 +51,7 @@ func (p *replayPolicy) recordFailure(failure *sessionerror.Replay, now time.Time
 }
 
 // recordRecurrence bounds the cost of any false conflict that no plan.UniqueOrder prevents.
-func (p *replayPolicy) recordRecurrence(now time.Time) {
+func (p *ReplayPolicy) recordRecurrence(now time.Time) {
 	if now.After(p.recurrenceDeadline) {
 		p.recurrenceCount = 0
 	}
@@ -63,9 +63,9 @@ func (p *replayPolicy) recordRecurrence(now time.Time) {
 	}
 }
 
-func (p *replayPolicy) isRowByRow(now time.Time) bool { return now.Before(p.rowByRowEndTime) }
+func (p *ReplayPolicy) isRowByRow(now time.Time) bool { return now.Before(p.rowByRowEndTime) }
 
-func (p *replayPolicy) getUniqueOrder(now time.Time) plan.UniqueOrder {
+func (p *ReplayPolicy) getUniqueOrder(now time.Time) plan.UniqueOrder {
 	if now.After(p.expirationTime) {
 		return plan.UniqueOrderNone
 	}

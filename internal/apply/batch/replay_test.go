@@ -1,4 +1,4 @@
-package apply
+package batch
 
 import (
 	"testing"
@@ -10,14 +10,14 @@ import (
 )
 
 func TestUniqueOrderRisesWithEachFailureAndExpires(t *testing.T) {
-	var policy replayPolicy
+	var policy ReplayPolicy
 	now := time.Unix(1, 0)
 	for _, expected := range []plan.UniqueOrder{plan.UniqueOrderNone, plan.UniqueOrderByValue, plan.UniqueOrderByStream, plan.UniqueOrderByStream} {
 		now = now.Add(uniqueOrderDuration / 2)
 		if actual := policy.getUniqueOrder(now); actual != expected {
 			t.Fatalf("order: expected %d, actual %d", expected, actual)
 		}
-		policy.recordFailure(&sessionerror.Replay{}, now)
+		policy.RecordFailure(&sessionerror.Replay{}, now)
 	}
 	if actual := policy.getUniqueOrder(now.Add(2 * uniqueOrderDuration)); actual != plan.UniqueOrderNone {
 		t.Fatalf("order after its duration: expected %d, actual %d", plan.UniqueOrderNone, actual)
@@ -30,11 +30,11 @@ func TestOnlyRecurringFailuresEndMerging(t *testing.T) {
 		interval    time.Duration
 		expected    bool
 	}{{10, time.Second, true}, {0, time.Second, false}, {10, 2 * recurrenceInterval, false}} {
-		var policy replayPolicy
+		var policy ReplayPolicy
 		now := time.Unix(1, 0)
 		for index := range pg.LSN(maxRecurrenceCount) {
 			now = now.Add(test.interval)
-			policy.recordFailure(&sessionerror.Replay{StartLSN: index * test.lsnDistance, EndLSN: index*test.lsnDistance + 10}, now)
+			policy.RecordFailure(&sessionerror.Replay{StartLSN: index * test.lsnDistance, EndLSN: index*test.lsnDistance + 10}, now)
 		}
 		if actual := policy.isRowByRow(now); actual != test.expected || policy.isRowByRow(now.Add(rowByRowDuration)) {
 			t.Errorf("%+v: actual isRowByRow %t, until %s", test, actual, policy.rowByRowEndTime)

@@ -1,4 +1,4 @@
-package apply
+package batch
 
 import (
 	"net"
@@ -9,9 +9,9 @@ import (
 // minPollingCoreCount is the number of cores below which polling backends delay those that write (journal/decisions/verdict-cycle.md).
 const minPollingCoreCount = 6
 
-// isPollingAllowed implements busy_wait. No query returns a server's number of cores, so the default forbids polling
+// IsPollingAllowed implements busy_wait. No query returns a server's number of cores, so the default forbids polling
 // only for a subscriber on the applier's machine, which has coreCount.
-func isPollingAllowed(busyWait *bool, subscriberAddress net.Addr, coreCount int) bool {
+func IsPollingAllowed(busyWait *bool, subscriberAddress net.Addr, coreCount int) bool {
 	if busyWait != nil {
 		return *busyWait
 	}

@@ -1,4 +1,4 @@
-package apply
+package batch
 
 import (
 	"net"
@@ -17,7 +17,7 @@ func TestPollingIsOffByDefaultOnlyOnSmallLocalServers(t *testing.T) {
 		{nil, local, 4, false}, {nil, &net.UnixAddr{Net: "unix"}, 2, false}, {nil, local, 8, true}, {nil, remote, 2, true},
 		{new(true), local, 2, true}, {new(false), remote, 32, false},
 	} {
-		if actual := isPollingAllowed(c.busyWait, c.address, c.coreCount); actual != c.expected {
+		if actual := IsPollingAllowed(c.busyWait, c.address, c.coreCount); actual != c.expected {
 			t.Errorf("case %d: expected %t, actual %t", index, c.expected, actual)
 		}
 	}
