@@ -94,6 +94,9 @@ linters:
         apply-batch:
           files: ["**/internal/apply/batch/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]
+        apply-direct:
+          files: ["**/internal/apply/direct/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]
         schedule:
           files: ["**/internal/apply/schedule/**", "!$test"]
           list-mode: strict

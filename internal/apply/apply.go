@@ -27,6 +27,7 @@ import (
 	"pgfanout/internal/apply/batch"
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/cycle"
+	"pgfanout/internal/apply/direct"
 	"pgfanout/internal/apply/failover"
 	"pgfanout/internal/apply/locks"
 	"pgfanout/internal/apply/order"
@@ -43,7 +44,7 @@ import (
 
 const (
 	// ExtraConnectionCount is the number of connections that an applier opens besides its writers:
-	// those of the session, monitor, follower, indexBuilder and stagingLoader, and of the lock, stall and promotion watchers.
+	// those of the session, monitor, follower, indexBuilder and direct.StagingLoader, and of the lock, stall and promotion watchers.
 	ExtraConnectionCount = 8
 
 	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot
@@ -79,7 +80,7 @@ type applier struct {
 	wasIdle        bool // the last session ended with nothing to apply
 	fillfactors    *fillfactorAdjuster
 	restarts       restartHistory
-	copy           copyAttempt
+	copy           direct.CopyAttempt
 	localWrites    target.LocalWriteDetector
 	cycles         cycle.Detector
 	poolLimit      connection.PoolLimit

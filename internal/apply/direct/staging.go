@@ -1,4 +1,4 @@
-package apply
+package direct
 
 import (
 	"cmp"
@@ -44,17 +44,17 @@ func isMalformedValue(err error) bool {
 // stagingSettings leaves the flush of the staging tables to a later commit. copier.Result.CheckStaging detects their loss.
 const stagingSettings = "SET synchronous_commit = off; SET session_replication_role = replica; SET lock_timeout = '5s'"
 
-// stagingLoader does a session's work on staging tables. It implements copier.Subscriber.
-type stagingLoader struct {
+// StagingLoader does a session's work on staging tables. It implements copier.Subscriber.
+type StagingLoader struct {
 	*connection.Connector
-	relay              *status.RelayClient
-	progress           *status.Tracker
-	logger             *slog.Logger
-	settings           order.Settings // at the start of the session
-	maxConnectionCount int
+	Relay              *status.RelayClient
+	Progress           *status.Tracker
+	Logger             *slog.Logger
+	Settings           order.Settings // at the start of the session
+	MaxConnectionCount int
 }
 
-func (s *stagingLoader) OpenWriter() (*target.Writer, error) {
+func (s *StagingLoader) OpenWriter() (*target.Writer, error) {
 	writer, pid, err := s.ConnectWriter()
 	if err != nil {
 		return nil, err
@@ -65,7 +65,7 @@ func (s *stagingLoader) OpenWriter() (*target.Writer, error) {
 	return writer, nil
 }
 
-func (s *stagingLoader) StartWait(writer *target.Writer) func() {
+func (s *StagingLoader) StartWait(writer *target.Writer) func() {
 	stored, _ := s.Activity.StagingWriters.Load(writer)
 	own := stored.(*connection.StagingActivity)
 	own.AwaitCount.Add(1)
@@ -77,8 +77,8 @@ func (s *stagingLoader) StartWait(writer *target.Writer) func() {
 	}
 }
 
-// stageTables stores its result in attempt, and returns a restart.
-func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
+// StageTables stores its result in attempt, and returns a restart.
+func (s *StagingLoader) StageTables(attempt *CopyAttempt) error {
 	conn, err := s.JoinSession(stagingSettings)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		_, err = s.OpenWriter() // names the remedy
@@ -89,42 +89,42 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 	defer sqlconn.Close(conn)
 	// A pool may have no more connections than the least number of writers, so conn counts as one.
 	if sqlconn.IsPooled(conn.PgConn()) {
-		s.maxConnectionCount = max(1, s.maxConnectionCount-1)
+		s.MaxConnectionCount = max(1, s.MaxConnectionCount-1)
 	}
-	isInitial := s.settings.Generation == 0
+	isInitial := s.Settings.Generation == 0
 	isRequested := func(name schema.TableName) bool {
 		return isInitial && s.Store.MayReplaceRows ||
-			slices.ContainsFunc(s.settings.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name && pending.IsRequested })
+			slices.ContainsFunc(s.Settings.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name && pending.IsRequested })
 	}
 	var previous *copier.Result
-	if attempt.phase == copyRepairing {
-		previous = attempt.staged
+	if attempt.Phase == copyRepairing {
+		previous = attempt.Staged
 	}
-	if attempt.phase == copyStarting {
-		s.progress.Copy.ForgetRestarts()
-		attempt.phase = copyRefreshing
+	if attempt.Phase == copyStarting {
+		s.Progress.Copy.ForgetRestarts()
+		attempt.Phase = copyRefreshing
 	}
 	staged, err := copier.Load(s.Ctx, copier.Options{
-		Subscription: s.Subscription.Name, Client: s.relay.GetClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.Copy,
+		Subscription: s.Subscription.Name, Client: s.Relay.GetClient(), Subscriber: s, Conn: conn, Logger: s.Logger, Progress: &s.Progress.Copy,
 		Policy: copier.Policy{
 			StoreID: s.Store.ID, IsInitial: isInitial, IsRequested: isRequested,
 			KeepsPartitions: s.Subscription.KeepsPartitions(), DropsTables: s.Subscription.GetSchemaChanges() == config.SchemaChangesAll,
 		},
-		IsHeld:             s.settings.IsHeld(),
-		MaxConnectionCount: min(s.maxConnectionCount, cmp.Or(s.Subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
+		IsHeld:             s.Settings.IsHeld(),
+		MaxConnectionCount: min(s.MaxConnectionCount, cmp.Or(s.Subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
 		FollowsSchema:      s.Subscription.GetSchemaChanges() != config.SchemaChangesNone,
 		OnAccepted: func() {
 			// A rejection of the Copy entry is reported until one commits.
 			if !attempt.hasEntryFailed && !attempt.wasSwitchRefused {
-				s.progress.ClearCopyProblem()
+				s.Progress.ClearCopyProblem()
 			}
 		},
-		MaxBytesPerSecond: int64(s.Subscription.MaxCopyRate), Previous: previous, NeedsNewSnapshot: attempt.phase == copyReloading,
+		MaxBytesPerSecond: int64(s.Subscription.MaxCopyRate), Previous: previous, NeedsNewSnapshot: attempt.Phase == copyReloading,
 	})
 	if pause, needsPause := errors.AsType[*copier.PauseError](err); needsPause {
-		s.logger.Warn("the stream pauses for a copy that DDL keeps restarting", "table", pause.Table)
-		attempt.phase = copyPausing
-		attempt.pausingTable = pause.Table
+		s.Logger.Warn("the stream pauses for a copy that DDL keeps restarting", "table", pause.Table)
+		attempt.Phase = CopyPausing
+		attempt.PausingTable = pause.Table
 		return order.NewRestart("the stream pauses for the copy of table %s", pause.Table)
 	}
 	if len(s.Activity.LockCancellation.ListBlockers(err)) == 0 {
@@ -147,43 +147,43 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 	if err != nil {
 		return err
 	}
-	attempt.phase = copySwitching
-	attempt.staged = staged
+	attempt.Phase = CopySwitching
+	attempt.Staged = staged
 	attempt.malformedValueCount = 0
-	s.progress.HasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
+	s.Progress.HasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
 	return order.NewBoundedRestart("the rows of a copy are staged")
 }
 
-// dropStaging removes the staging tables of a copy that has committed. If an event trigger or a lock prevents
+// DropStaging removes the staging tables of a copy that has committed. If an event trigger or a lock prevents
 // that, the stream continues.
-func (s *stagingLoader) dropStaging() error {
+func (s *StagingLoader) DropStaging() error {
 	conn, err := s.JoinSession(stagingSettings)
 	if err != nil {
 		return err
 	}
 	defer sqlconn.Close(conn)
-	defer s.progress.HasManyStagingTables.Store(false)
+	defer s.Progress.HasManyStagingTables.Store(false)
 	for delay := time.Second; ; delay = min(2*delay, time.Hour) {
 		if err = s.Store.ID.DropAllStaging(s.Ctx, conn); !sessionerror.IsRejection(err) {
 			return err
 		}
-		s.progress.HasManyStagingTables.Store(false)
-		s.logger.Warn("cannot drop the staging tables of a committed copy", "error", sessionerror.DescribeCause(err), "retry_delay", delay)
+		s.Progress.HasManyStagingTables.Store(false)
+		s.Logger.Warn("cannot drop the staging tables of a committed copy", "error", sessionerror.DescribeCause(err), "retry_delay", delay)
 		if task.Sleep(s.Ctx, delay) != nil {
 			return nil
 		}
 	}
 }
 
-// awaitPendingChange ends the session once a record has committed that adds or completes a pending copy.
-func (s *stagingLoader) awaitPendingChange() error {
+// AwaitPendingChange ends the session once a record has committed that adds or completes a pending copy.
+func (s *StagingLoader) AwaitPendingChange() error {
 	for {
 		select {
-		case <-s.progress.SettingsApplied:
+		case <-s.Progress.SettingsApplied:
 		case <-s.Ctx.Done():
 			return nil
 		}
-		if applied := s.progress.GetSettings(); !status.HasSamePendingCopies(&applied, &s.settings) {
+		if applied := s.Progress.GetSettings(); !status.HasSamePendingCopies(&applied, &s.Settings) {
 			return order.NewRestart("the pending copies have changed")
 		}
 	}

@@ -1,4 +1,4 @@
-package apply
+package direct
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package apply
+package direct
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// speculator writes the first rows of a large transaction while that is open on the publisher, so that the
+// Speculator writes the first rows of a large transaction while that is open on the publisher, so that the
 // commits after it wait only for the rest (journal/decisions/large-transactions.md).
 //
 //  1. It writes the rows of the relay's preview in a subscriber transaction of its own, each after the commits
@@ -29,12 +29,12 @@ import (
 //     equal those that were written. Otherwise, or if it has more than rows without subscriber code, it restarts the session.
 //
 // Only step 3 commits, so a wrong preview costs time and nothing else.
-type speculator struct {
-	connector  *connection.Connector
-	relay      *status.RelayClient
-	progress   *status.Tracker
-	logger     *slog.Logger
-	endSession func(cause error)
+type Speculator struct {
+	Connector  *connection.Connector
+	Relay      *status.RelayClient
+	Progress   *status.Tracker
+	Logger     *slog.Logger
+	EndSession func(cause error)
 
 	// current belongs to the goroutine that removes it.
 	current atomic.Pointer[speculation]
@@ -85,25 +85,25 @@ func (d *rowDigest) addOperation(model modelID, operation *target.Operation) {
 	_, _ = d.hash.Write(operation.New)
 }
 
-// followPreviews runs until the session ends. It tries each transaction once, and one at a time.
-func (s *speculator) followPreviews() {
+// FollowPreviews runs until the session ends. It tries each transaction once, and one at a time.
+func (s *Speculator) FollowPreviews() {
 	var triedXIDs []pg.XID
 	for {
 		select {
-		case <-s.connector.Ctx.Done():
+		case <-s.Connector.Ctx.Done():
 			return
-		case xids := <-s.relay.PreviewXIDs:
+		case xids := <-s.Relay.PreviewXIDs:
 			triedXIDs = slices.DeleteFunc(triedXIDs, func(xid pg.XID) bool { return !slices.Contains(xids, xid) })
 			if index := slices.IndexFunc(xids, func(xid pg.XID) bool { return !slices.Contains(triedXIDs, xid) }); index >= 0 {
 				triedXIDs = append(triedXIDs, xids[index])
-				s.logger.Debug("stopped writing a transaction ahead of its commit", "xid", xids[index], "reason", s.runSpeculation(xids[index]))
+				s.Logger.Debug("stopped writing a transaction ahead of its commit", "xid", xids[index], "reason", s.runSpeculation(xids[index]))
 			}
 		}
 	}
 }
 
 // takeSpeculation returns the open transaction that has the first rows of an entry, or nil.
-func (s *speculator) takeSpeculation(next order.Entry) *speculation {
+func (s *Speculator) takeSpeculation(next order.Entry) *speculation {
 	taken := s.current.Load()
 	if taken == nil || taken.xid != next.Header.XID || !s.current.CompareAndSwap(taken, nil) {
 		return nil
@@ -112,7 +112,7 @@ func (s *speculator) takeSpeculation(next order.Entry) *speculation {
 	select {
 	case <-taken.stopped:
 	case <-time.After(connection.StallTimeout):
-		s.endSession(errSpeculationSilent) // the next session terminates the backend, which holds row locks
+		s.EndSession(errSpeculationSilent) // the next session terminates the backend, which holds row locks
 		<-taken.stopped
 	}
 	if taken.writer == nil || next.Header.Kind != entry.Commit || next.IsRowByRow || !next.HasTransaction {
@@ -120,14 +120,14 @@ func (s *speculator) takeSpeculation(next order.Entry) *speculation {
 		return nil
 	}
 	for pid := range taken.activity.WriterPIDs.Range {
-		s.connector.Activity.WriterPIDs.Store(pid, true)
-		s.connector.Activity.BackendPIDs.Store(pid, true)
+		s.Connector.Activity.WriterPIDs.Store(pid, true)
+		s.Connector.Activity.BackendPIDs.Store(pid, true)
 		context.AfterFunc(taken.ctx, func() {
-			s.connector.Activity.WriterPIDs.Delete(pid)
-			s.connector.Activity.BackendPIDs.Delete(pid)
+			s.Connector.Activity.WriterPIDs.Delete(pid)
+			s.Connector.Activity.BackendPIDs.Delete(pid)
 		})
 	}
-	s.logger.Info("continuing a transaction that was written ahead of its commit", "lsn", next.Header.LSN, "row_count", taken.written.count)
+	s.Logger.Info("continuing a transaction that was written ahead of its commit", "lsn", next.Header.LSN, "row_count", taken.written.count)
 	taken.omitted.hash.SetSeed(taken.written.hash.Seed())
 	return taken
 }

@@ -1,4 +1,4 @@
-package apply
+package direct
 
 import (
 	"slices"
@@ -20,7 +20,7 @@ func (w *copyWriter) queueTablePositions() {
 		isRequested := func(pending entry.PendingCopy) bool {
 			return pending.IsRequested && pending.Table == position.RetiredName.ToSchema()
 		}
-		if position.DepartureLSN != 0 && slices.ContainsFunc(w.settings.CopyTables, isRequested) {
+		if position.DepartureLSN != 0 && slices.ContainsFunc(w.Settings.CopyTables, isRequested) {
 			w.Store.ID.QueueDeparture(w.writer.Conn, entry.Departure{Table: position.OID})
 		}
 	}
@@ -29,7 +29,7 @@ func (w *copyWriter) queueTablePositions() {
 			w.Store.ID.QueueDeparture(w.writer.Conn, departure)
 		}
 	}
-	for _, source := range w.staged.ListSources() {
+	for _, source := range w.Staged.ListSources() {
 		w.Store.ID.QueueTableCopy(w.writer.Conn, source.OID, w.header.EndLSN)
 	}
 }

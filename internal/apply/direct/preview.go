@@ -1,4 +1,4 @@
-package apply
+package direct
 
 import (
 	"context"
@@ -53,12 +53,12 @@ type previewWriter struct {
 }
 
 // runSpeculation returns when the transaction has ended.
-func (s *speculator) runSpeculation(xid pg.XID) error {
-	ctx, disconnect := context.WithCancelCause(s.connector.Ctx)
+func (s *Speculator) runSpeculation(xid pg.XID) error {
+	ctx, disconnect := context.WithCancelCause(s.Connector.Ctx)
 	writeCtx, stopWriting := context.WithCancel(ctx)
 	current := &speculation{xid: xid, ctx: ctx, disconnect: disconnect, stopWriting: stopWriting, stopped: make(chan struct{}), tables: map[schema.TableID]*target.Table{}}
 	w := &previewWriter{
-		speculation: current, connector: *s.connector, progress: s.progress, sources: map[schema.TableID]*schema.Table{},
+		speculation: current, connector: *s.Connector, progress: s.Progress, sources: map[schema.TableID]*schema.Table{},
 		parts: newPartWriter(&entry.Header{Kind: entry.Commit}, &current.activity),
 	}
 	w.connector.Ctx = ctx
@@ -72,7 +72,7 @@ func (s *speculator) runSpeculation(xid pg.XID) error {
 	defer w.idleTimer.Stop()
 	s.current.Store(current)
 
-	stream, err := s.relay.GetClient().OpenPreview(writeCtx, protocol.PreviewRequest{Subscription: s.connector.Subscription.Name, XID: xid})
+	stream, err := s.Relay.GetClient().OpenPreview(writeCtx, protocol.PreviewRequest{Subscription: s.Connector.Subscription.Name, XID: xid})
 	if err == nil {
 		err = w.writeStream(writeCtx, stream)
 		stream.Close()

@@ -1,4 +1,4 @@
-package apply
+package direct
 
 import (
 	"io"
@@ -17,9 +17,9 @@ func TestRestartBeforeTheCopyEntryKeepsTheSnapshot(t *testing.T) {
 		hasReachedCopyEntry bool
 		expected            copyPhase
 	}{
-		"restart":                        {order.NewRestart("test"), false, copySwitching},
-		"failed batch":                   {&sessionerror.Replay{Cause: io.EOF}, false, copySwitching},
-		"lock timeout":                   {&locks.TimeoutError{}, false, copySwitching},
+		"restart":                        {order.NewRestart("test"), false, CopySwitching},
+		"failed batch":                   {&sessionerror.Replay{Cause: io.EOF}, false, CopySwitching},
+		"lock timeout":                   {&locks.TimeoutError{}, false, CopySwitching},
 		"restart at the Copy entry":      {order.NewRestart("test"), true, copyRefreshing},
 		"lock timeout of the Copy entry": {&locks.TimeoutError{}, true, copyRefreshing},
 		"failed connection":              {io.EOF, false, copyRefreshing},
@@ -27,10 +27,10 @@ func TestRestartBeforeTheCopyEntryKeepsTheSnapshot(t *testing.T) {
 		"outdated table":                 {protocol.NewError(protocol.CodeCopyOutdated, "DDL"), false, copyRepairing},
 		"lost rows":                      {copier.ErrStagingLost, true, copyRepairing},
 	} {
-		attempt := copyAttempt{phase: copySwitching}
-		attempt.settings.Generation = 1
-		if attempt.finishSession(test.cause, test.hasReachedCopyEntry) == nil || attempt.phase != test.expected {
-			t.Errorf("%s: expected an error and phase %d, actual phase %d", name, test.expected, attempt.phase)
+		attempt := CopyAttempt{Phase: CopySwitching}
+		attempt.Settings.Generation = 1
+		if attempt.FinishSession(test.cause, test.hasReachedCopyEntry) == nil || attempt.Phase != test.expected {
+			t.Errorf("%s: expected an error and phase %d, actual phase %d", name, test.expected, attempt.Phase)
 		}
 	}
 }

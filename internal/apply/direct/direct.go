@@ -1,4 +1,4 @@
-package apply
+package direct
 
 import (
 	"cmp"
@@ -20,28 +20,28 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// directApplier applies one entry at a time through an entryWriter. It implements order.EntryWriter.
-type directApplier struct {
-	entryOptions
-	buffer            *batch.EntryBuffer
-	speculator        *speculator
-	acquireIdleWriter func() (*target.Writer, error)
-	lockWatcher       *locks.Watcher
-	openWriter        func() (*target.Writer, error)
-	// requireCurrentSettings is that of the applier.
-	requireCurrentSettings func() error
+// Applier applies one entry at a time through an entryWriter. It implements order.EntryWriter.
+type Applier struct {
+	Options
+	Buffer            *batch.EntryBuffer
+	Speculator        *Speculator
+	AcquireIdleWriter func() (*target.Writer, error)
+	LockWatcher       *locks.Watcher
+	OpenWriter        func() (*target.Writer, error)
+	// RequireCurrentSettings is that of the applier.
+	RequireCurrentSettings func() error
 
-	// hasReachedCopyEntry reports that WriteChanges has received a Copy entry.
-	hasReachedCopyEntry bool
+	// HasReachedCopyEntry reports that WriteChanges has received a Copy entry.
+	HasReachedCopyEntry bool
 
 	current *entryWriter
 	hasDDL  bool // the current entry changes the schema or truncates
 }
 
-func (d *directApplier) WriteChanges(next order.Entry) error {
-	d.hasReachedCopyEntry = d.hasReachedCopyEntry || next.Header.Kind == entry.Copy
-	d.current = d.newEntryWriter(next, d.openWriter)
-	d.current.speculation = d.speculator.takeSpeculation(next)
+func (d *Applier) WriteChanges(next order.Entry) error {
+	d.HasReachedCopyEntry = d.HasReachedCopyEntry || next.Header.Kind == entry.Copy
+	d.current = d.newEntryWriter(next, d.OpenWriter)
+	d.current.speculation = d.Speculator.takeSpeculation(next)
 	d.hasDDL = false
 	return d.runStep(func(w *entryWriter) error {
 		if err := d.writeMessages(w, next); err != nil {
@@ -57,7 +57,7 @@ func (d *directApplier) WriteChanges(next order.Entry) error {
 	})
 }
 
-func (d *directApplier) CommitChanges(batch *order.Batch) error {
+func (d *Applier) CommitChanges(batch *order.Batch) error {
 	return d.finishEntry(func(w *entryWriter) error {
 		return w.finishWrites(func(conn *pipeline.Conn) {
 			w.Store.ID.QueueRecord(conn, batch.Sequence, &batch.Record)
@@ -66,19 +66,19 @@ func (d *directApplier) CommitChanges(batch *order.Batch) error {
 	})
 }
 
-func (d *directApplier) PrepareChanges() error {
+func (d *Applier) PrepareChanges() error {
 	return d.finishEntry(func(w *entryWriter) error { return w.prepareWrites(w.Store.ID, w.LastDepartureLSN) })
 }
 
-func (d *directApplier) finishEntry(step func(*entryWriter) error) error {
+func (d *Applier) finishEntry(step func(*entryWriter) error) error {
 	defer func() { d.current = nil }()
 	return d.runStep(step)
 }
 
 // runStep runs a part of the current entry, and returns the error with which the session ends.
-func (d *directApplier) runStep(step func(*entryWriter) error) error {
-	d.lockWatcher.IsAlone.Store(true)
-	defer d.lockWatcher.IsAlone.Store(false)
+func (d *Applier) runStep(step func(*entryWriter) error) error {
+	d.LockWatcher.IsAlone.Store(true)
+	defer d.LockWatcher.IsAlone.Store(false)
 	if err := step(d.current); err != nil {
 		return d.describeFailure(d.current, err)
 	}
@@ -92,7 +92,7 @@ func describeLockConflict(w *entryWriter, err error, blockingLSN pg.LSN) *sessio
 	return stop
 }
 
-func (d *directApplier) describeFailure(w *entryWriter, err error) error {
+func (d *Applier) describeFailure(w *entryWriter, err error) error {
 	if missing, isMissing := errors.AsType[*target.MissingExecutorError](err); isMissing {
 		return cmp.Or(w.tables.RunWithTimeout(func(ctx context.Context) error { return missing.CreateExecutor(ctx, w.tables.Store.Conn) }), order.NewRestart("%v", missing))
 	}
@@ -107,7 +107,7 @@ func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 			return conflict
 		}
 	}
-	if w.SessionContext.Err() != nil || d.buffer.Stream.HasFailed || !sessionerror.IsRejection(err) {
+	if w.SessionContext.Err() != nil || d.Buffer.Stream.HasFailed || !sessionerror.IsRejection(err) {
 		return err
 	}
 	_, isServerError := errors.AsType[*pipeline.StatementError](err)
@@ -131,21 +131,21 @@ func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 	return w.editor.RequireVerdict(stop)
 }
 
-func (d *directApplier) writeMessages(w *entryWriter, current order.Entry) (err error) {
+func (d *Applier) writeMessages(w *entryWriter, current order.Entry) (err error) {
 	if current.HasTransaction {
 		err = d.beginTransaction(w, current.IsInDoubt)
 	}
-	d.buffer.Buffered.ClearChanges()
+	d.Buffer.Buffered.ClearChanges()
 	hasSchemaChange, hasCheckedSettings := false, false
 	for err == nil {
 		var message entry.Message
-		if message, err = d.buffer.Stream.ReadMessage(); err != nil || message.GetKind() == entry.MessageEnd {
+		if message, err = d.Buffer.Stream.ReadMessage(); err != nil || message.GetKind() == entry.MessageEnd {
 			break
 		}
 		d.hasDDL = d.hasDDL || message.GetKind() == entry.MessageSchemaChange || message.GetKind() == entry.MessageTruncate
 		if (d.hasDDL || current.Header.Kind == entry.Copy) && !hasCheckedSettings {
 			hasCheckedSettings = true
-			if err = d.requireCurrentSettings(); err != nil {
+			if err = d.RequireCurrentSettings(); err != nil {
 				break
 			}
 		}
@@ -169,8 +169,8 @@ func (d *directApplier) writeMessages(w *entryWriter, current order.Entry) (err 
 	return err
 }
 
-func (d *directApplier) beginTransaction(w *entryWriter, isInDoubt bool) error {
-	writer, err := d.acquireIdleWriter()
+func (d *Applier) beginTransaction(w *entryWriter, isInDoubt bool) error {
+	writer, err := d.AcquireIdleWriter()
 	if err != nil {
 		return err
 	}
@@ -178,7 +178,7 @@ func (d *directApplier) beginTransaction(w *entryWriter, isInDoubt bool) error {
 	if isInDoubt {
 		w.writer.Conn.Queue(store.MarkInDoubtSQL)
 	}
-	for _, buffered := range d.buffer.Buffered.Changes {
+	for _, buffered := range d.Buffer.Buffered.Changes {
 		if buffered.Truncation != nil {
 			d.hasDDL = true
 			if w.isRowByRow {
@@ -192,6 +192,6 @@ func (d *directApplier) beginTransaction(w *entryWriter, isInDoubt bool) error {
 			return err
 		}
 	}
-	w.partSize = d.buffer.Buffered.Size
+	w.partSize = d.Buffer.Buffered.Size
 	return nil
 }

@@ -1,4 +1,4 @@
-package apply
+package direct
 
 import (
 	"context"
@@ -35,7 +35,7 @@ type entryTables interface {
 type copyWriter struct {
 	*connection.Control
 	*partWriter
-	copyAttempt
+	CopyAttempt
 	entry      entryTables
 	editor     *alter.Editor
 	tables     *tablecache.Cache
@@ -58,7 +58,7 @@ type copyWriter struct {
 func (w *copyWriter) applyMessage(message entry.Message) error {
 	switch kind := message.GetKind(); {
 	case w.header.Kind != entry.Copy:
-	case w.phase != copySwitching:
+	case w.Phase != CopySwitching:
 		return sessionerror.NewUnexpectedMessage("a copy of tables that are not staged")
 	case kind == entry.MessageCopyStart:
 		return w.startCopy(message)
@@ -81,13 +81,13 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 		return err
 	}
 	// An entry just before this one can have required another copy, which this one must not settle.
-	if settings := w.sequencer.GetSettings(); !status.HasSamePendingCopies(&settings, &w.settings) {
+	if settings := w.sequencer.GetSettings(); !status.HasSamePendingCopies(&settings, &w.Settings) {
 		return order.NewRestart("an earlier entry has required another copy")
 	}
-	if err = w.RunWithTimeout(func(ctx context.Context) error { return w.staged.CheckStaging(ctx, w.Store.Conn) }); err != nil {
+	if err = w.RunWithTimeout(func(ctx context.Context) error { return w.Staged.CheckStaging(ctx, w.Store.Conn) }); err != nil {
 		return err
 	}
-	if w.settings.Generation == 0 && w.Store.MayReplaceRows {
+	if w.Settings.Generation == 0 && w.Store.MayReplaceRows {
 		if err = w.RunWithTimeout(func(ctx context.Context) error { return w.Store.ReplacePublisher(ctx, w.info.SystemID) }); err != nil {
 			return err
 		}
@@ -100,7 +100,7 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	w.claimedTables = map[schema.TableName]*target.Table{}
 	w.installedTables = map[schema.TableName]bool{}
 	var ids []schema.TableID
-	for _, source := range w.staged.ListSources() {
+	for _, source := range w.Staged.ListSources() {
 		delete(w.MayGetPreparedRows, source.OID)
 		w.tables.PutSource(source)
 		ids = append(ids, source.ID)
@@ -114,7 +114,7 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 		return err
 	}
 	preparedCount, err := w.prepareBeforePosition(start.Prepares)
-	w.shouldSwap = w.staged.ShouldSwap && preparedCount == 0
+	w.shouldSwap = w.Staged.ShouldSwap && preparedCount == 0
 	return err
 }
 
@@ -132,7 +132,7 @@ func (w *copyWriter) prepareBeforePosition(prepares []entry.UnresolvedPrepare) (
 			}
 		}
 		var header entry.Header
-		if err = newPartWriter(&header, w.Activity).prepareInserts(writer, w.Store.ID, prepare.Messages, w.staged); sessionerror.IsRejection(err) {
+		if err = newPartWriter(&header, w.Activity).prepareInserts(writer, w.Store.ID, prepare.Messages, w.Staged); sessionerror.IsRejection(err) {
 			break
 		} else if err != nil {
 			return 0, err
@@ -177,8 +177,8 @@ func (w *copyWriter) startCopyChanges() error {
 		if err := w.editor.ReconcileTables(); err != nil {
 			return err
 		}
-		if w.settings.Generation == 0 {
-			if err := w.installTables(w.staged.HasAddedValues); err != nil {
+		if w.Settings.Generation == 0 {
+			if err := w.installTables(w.Staged.HasAddedValues); err != nil {
 				return err
 			}
 		}
@@ -203,7 +203,7 @@ func (w *copyWriter) applyKeyChange(message entry.Message) error {
 		return err
 	}
 	w.stagingIDs = nil
-	index, source := w.staged.FindSource(change.Table)
+	index, source := w.Staged.FindSource(change.Table)
 	if source == nil {
 		return sessionerror.NewUnexpectedMessage("a key change of a table that is not copied")
 	}
@@ -211,8 +211,8 @@ func (w *copyWriter) applyKeyChange(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	if sql := w.staged.GetKeyChangeSQL(index, table, change); sql != "" {
-		if guard := w.staged.FindTruncationGuard(index, table, change); guard != nil {
+	if sql := w.Staged.GetKeyChangeSQL(index, table, change); sql != "" {
+		if guard := w.Staged.FindTruncationGuard(index, table, change); guard != nil {
 			w.queueTableSQL(table, guard.GetSQL())
 		}
 		w.queueTableSQL(table, store.GetExecutionWithIdentitySQL(table.OID, sql))
@@ -234,12 +234,12 @@ func (w *copyWriter) claimTable(index int, source *schema.Table) (*target.Table,
 	if err != nil {
 		return nil, err
 	}
-	if err = w.RunWithTimeout(func(ctx context.Context) error { return w.staged.FindForeignColumns(ctx, w.Store, index, table) }); err != nil {
+	if err = w.RunWithTimeout(func(ctx context.Context) error { return w.Staged.FindForeignColumns(ctx, w.Store, index, table) }); err != nil {
 		return nil, err
 	}
 	var claimSQL string
 	err = w.entry.queryRecords(source.ID, func(ctx context.Context, conn *pgx.Conn) (err error) {
-		claimSQL, err = w.staged.GetClaimSQL(ctx, conn, index, table)
+		claimSQL, err = w.Staged.GetClaimSQL(ctx, conn, index, table)
 		return err
 	})
 	if err != nil {
@@ -257,7 +257,7 @@ func (w *copyWriter) redirectTable(id schema.TableID) schema.TableID {
 		return id
 	}
 	if _, isKnown := w.stagingIDs[id]; !isKnown {
-		descriptor := w.staged.GetStagingDescriptor(w.tables.GetSource(id))
+		descriptor := w.Staged.GetStagingDescriptor(w.tables.GetSource(id))
 		w.tables.PutSource(descriptor)
 		w.stagingIDs[id] = descriptor.ID
 		w.redirectedTables = append(w.redirectedTables, w.tables.GetSource(id).Name)
@@ -268,7 +268,7 @@ func (w *copyWriter) redirectTable(id schema.TableID) schema.TableID {
 // installTables makes the subscriber's tables equal to the staging tables, except those that are installed or deferred.
 // isDeferred takes an index into copier.Result.ListSources.
 func (w *copyWriter) installTables(isDeferred func(int) bool) error {
-	staged := w.staged
+	staged := w.Staged
 	if err := w.sendPart(); err != nil {
 		return err
 	}
@@ -308,7 +308,7 @@ func (w *copyWriter) installTables(isDeferred func(int) bool) error {
 // queueInstallations queues the statements that install claimed tables, and then compare their row counts with those of
 // the staging tables. A trigger may write any table, so with one each table is counted before the next is installed.
 func (w *copyWriter) queueInstallations(indexes []int) error {
-	sources := w.staged.ListSources()
+	sources := w.Staged.ListSources()
 	getTable := func(index int) *target.Table { return w.claimedTables[sources[index].Name] }
 	hasTriggers := func(index int) bool { return target.NewCopyGenerator(getTable(index)).HasTriggers() }
 	groupSize := max(1, len(indexes))
@@ -323,7 +323,7 @@ func (w *copyWriter) queueInstallations(indexes []int) error {
 		}
 		for _, index := range group {
 			if !hasTriggers(index) {
-				w.queueTableSQL(getTable(index), w.staged.GetRowCountCheckSQL(index, getTable(index)))
+				w.queueTableSQL(getTable(index), w.Staged.GetRowCountCheckSQL(index, getTable(index)))
 			}
 		}
 	}
@@ -331,7 +331,7 @@ func (w *copyWriter) queueInstallations(indexes []int) error {
 }
 
 func (w *copyWriter) queueInstallation(index int, table *target.Table) error {
-	w.queueTableSQL(table, w.staged.GetInstallSQL(index, table))
+	w.queueTableSQL(table, w.Staged.GetInstallSQL(index, table))
 	if len(table.DeferrableKeys) == 0 {
 		return nil
 	}
@@ -341,13 +341,13 @@ func (w *copyWriter) queueInstallation(index int, table *target.Table) error {
 
 // finishCopy sets the state that commits with the copied rows.
 func (w *copyWriter) finishCopy() error {
-	if w.phase != copySwitching {
+	if w.Phase != CopySwitching {
 		return sessionerror.NewUnexpectedMessage("a copy of tables that are not staged")
 	}
 	if err := w.editor.FinishCopy(); err != nil {
 		return err
 	}
-	for _, source := range w.staged.ListSources() {
+	for _, source := range w.Staged.ListSources() {
 		w.writer.Conn.ParseUnnamed(store.GetAcceptanceSQL(source.Name))
 		w.writer.Conn.QueueUnnamed()
 	}

@@ -1,4 +1,4 @@
-package apply
+package direct
 
 import (
 	"cmp"
@@ -16,10 +16,10 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// copyPhase tells what a session does for the pending copies. All phases but copySwitching and copyPausing run copier.Load
-// beside the stream. copySwitching outlasts the restarts that the entries before the Copy entry cause.
+// copyPhase tells what a session does for the pending copies. All phases but CopySwitching and CopyPausing run copier.Load
+// beside the stream. CopySwitching outlasts the restarts that the entries before the Copy entry cause.
 //
-//	copyStarting ---> copySwitching ---> committed; the next session drops the staging tables
+//	copyStarting ---> CopySwitching ---> committed; the next session drops the staging tables
 //	                    |      ^
 //	                    +--> copyRepairing    DDL has outdated a table, or the subscriber has lost its rows
 //	                    +--> copyRefreshing   readers prevent the swap, or a connection has failed
@@ -31,44 +31,44 @@ type copyPhase uint8
 const (
 	// copyStarting stages all tables, and keeps what an earlier process has staged.
 	copyStarting copyPhase = iota
-	// copySwitching receives the Copy entry, which installs the staged rows.
-	copySwitching
+	// CopySwitching receives the Copy entry, which installs the staged rows.
+	CopySwitching
 	// copyRepairing stages only the tables that are not finished.
 	copyRepairing
 	// copyRefreshing brings the tables that have a key up to a new snapshot.
 	copyRefreshing
 	// copyReloading brings all tables up to a new snapshot, so that no change since an earlier one can fail again.
 	copyReloading
-	// copyPausing follows a copier.PauseError in any phase, and only changes the pending copies.
-	copyPausing
+	// CopyPausing follows a copier.PauseError in any phase, and only changes the pending copies.
+	CopyPausing
 )
 
 // maxSwapTimeoutCount is the number of times that the stream continues because readers or prepared transactions prevent a swap. The
 // rows are then inserted instead, which pauses the stream for much longer.
 const maxSwapTimeoutCount = 10
 
-// copyAttempt is what one session of a copy passes to the next.
-type copyAttempt struct {
-	settings order.Settings // has the pending copies to which the other fields refer
-	phase    copyPhase
-	staged   *copier.Result // of the last copier.Load that has succeeded
+// CopyAttempt is what one session of a copy passes to the next.
+type CopyAttempt struct {
+	Settings order.Settings // has the pending copies to which the other fields refer
+	Phase    copyPhase
+	Staged   *copier.Result // of the last copier.Load that has succeeded
 	copyFallbacks
 	swapTimeoutCount  int
 	wasReloaded       bool             // after a failure that was not reported
 	wasSwitchRefused  bool             // by the relay
-	pausingTable      schema.TableName // in copyPausing
+	PausingTable      schema.TableName // in CopyPausing
 	lockConflictCount int              // see maxStagingConflictCount
 	// malformedValueCount is the number of restarts for isMalformedValue.
 	malformedValueCount int
 }
 
-// pauseStream performs copyPausing.
-func (a *copyAttempt) pauseStream(sequencer *order.Sequencer) error {
+// PauseStream performs CopyPausing.
+func (a *CopyAttempt) PauseStream(sequencer *order.Sequencer) error {
 	isCancelable := slices.ContainsFunc(sequencer.GetSettings().CopyTables, func(pending entry.PendingCopy) bool {
-		return pending.Table == a.pausingTable && pending.IsCancelable
+		return pending.Table == a.PausingTable && pending.IsCancelable
 	})
-	sequencer.AddPendingCopy(entry.PendingCopy{Table: a.pausingTable, Mode: entry.CopyModeHold, IsCancelable: isCancelable})
-	return cmp.Or(sequencer.StoreState(), order.NewRestart("the stream pauses for the copy of table %s", a.pausingTable))
+	sequencer.AddPendingCopy(entry.PendingCopy{Table: a.PausingTable, Mode: entry.CopyModeHold, IsCancelable: isCancelable})
+	return cmp.Or(sequencer.StoreState(), order.NewRestart("the stream pauses for the copy of table %s", a.PausingTable))
 }
 
 // copyFallbacks select slower ways to apply the Copy entry, after it has failed.
@@ -79,9 +79,9 @@ type copyFallbacks struct {
 	mayLackPartition bool
 }
 
-// finishSession takes the error of a session in copySwitching, and returns the error to report. A failure
+// FinishSession takes the error of a session in CopySwitching, and returns the error to report. A failure
 // is reported only after the fallbacks, which need no new snapshot, and one copyReloading.
-func (a *copyAttempt) finishSession(err error, hasReachedCopyEntry bool) error {
+func (a *CopyAttempt) FinishSession(err error, hasReachedCopyEntry bool) error {
 	stop, isStop := errors.AsType[*sessionerror.Stop](err)
 	_, isLockTimeout := errors.AsType[*locks.TimeoutError](err)
 	_, needsReplay := errors.AsType[*sessionerror.Replay](err)
@@ -91,27 +91,27 @@ func (a *copyAttempt) finishSession(err error, hasReachedCopyEntry bool) error {
 	switch {
 	case !hasReachedCopyEntry && (isLockTimeout || needsReplay || order.IsRestart(err) && !errors.Is(err, sessionerror.ErrStreamHeld)):
 		// A new snapshot would move the Copy entry to the end of the backlog, which can have further restarts.
-	case isLockTimeout && a.settings.IsHeld(): // no other table could stream before the next attempt
+	case isLockTimeout && a.Settings.IsHeld(): // no other table could stream before the next attempt
 	case errors.Is(err, copier.ErrStagingLost):
-		a.phase = copyRepairing
+		a.Phase = copyRepairing
 		return order.NewRestart("%v", err)
 	case protocol.HasCode(err, protocol.CodeCopyOutdated): // copier.Load counts these restarts
-		a.phase = copyRepairing
+		a.Phase = copyRepairing
 		return order.NewBoundedRestart("%v", err)
 	case failure.HasCode(err, failure.CodeCopyWaiting):
-		a.phase = copyRefreshing
+		a.Phase = copyRefreshing
 		a.swapTimeoutCount++
 		return order.NewBoundedRestart("%v", err)
 	case isStop && stop.IsCopy && a.addFallbacks(err):
 		return order.NewBoundedRestart("%v", err)
 	case isStop && stop.IsCopy && !a.wasReloaded:
-		a.phase = copyReloading
+		a.Phase = copyReloading
 		a.wasReloaded = true
 		return order.NewBoundedRestart("%v", err)
 	case sessionerror.IsRejection(err) || errors.Is(err, sessionerror.ErrStreamHeld):
-		a.phase = copyReloading
+		a.Phase = copyReloading
 	default:
-		a.phase = copyRefreshing
+		a.Phase = copyRefreshing
 	}
 	return err
 }
