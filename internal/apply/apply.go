@@ -30,6 +30,7 @@ import (
 	"pgfanout/internal/apply/direct"
 	"pgfanout/internal/apply/failover"
 	"pgfanout/internal/apply/locks"
+	"pgfanout/internal/apply/monitor"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/status"
@@ -44,7 +45,7 @@ import (
 
 const (
 	// ExtraConnectionCount is the number of connections that an applier opens besides its writers:
-	// those of the session, monitor, follower, indexBuilder and direct.StagingLoader, and of the lock, stall and promotion watchers.
+	// those of the session, monitor, follower, monitor.IndexBuilder and direct.StagingLoader, and of the lock, stall and promotion watchers.
 	ExtraConnectionCount = 8
 
 	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot
@@ -70,7 +71,7 @@ type applier struct {
 	editorAttempts     alter.AttemptState
 	catalogLocks       locks.CatalogState
 	subscriberTimeline failover.Timeline
-	files              fileChecker
+	files              monitor.FileChecker
 	relayIndex         int
 	isUnrecordable     map[pg.OID]bool // the tables that recordBaselineColumns has omitted
 	hasVerifiedRecords bool            // see verifyEarlierRecords
@@ -78,8 +79,8 @@ type applier struct {
 	// needsNextRelay takes effect at the start of the next session, so that a relay receives the reports of its own refusal.
 	needsNextRelay bool
 	wasIdle        bool // the last session ended with nothing to apply
-	fillfactors    *fillfactorAdjuster
-	restarts       restartHistory
+	fillfactors    *monitor.FillfactorAdjuster
+	restarts       monitor.RestartHistory
 	copy           direct.CopyAttempt
 	localWrites    target.LocalWriteDetector
 	cycles         cycle.Detector
@@ -102,9 +103,9 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 	a.subscriberTimeline = failover.Timeline{Config: cfg, Subscription: subscription}
 	a.relay = &status.RelayClient{Status: a.progress, PreviewXIDs: make(chan []pg.XID)}
 	a.catalogLocks.HasPrepared = a.progress.HasPrepared
-	a.files.progress = a.progress
-	a.files.relay = a.relay
-	a.files.logger = a.logger
+	a.files.Progress = a.progress
+	a.files.Relay = a.relay
+	a.files.Logger = a.logger
 	if err := status.RegisterMetrics(registry, a.progress); err != nil {
 		return err
 	}
@@ -130,7 +131,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 		start := time.Now()
 		a.subscription, _ = a.reloadSubscription()
 		a.wasIdle = false
-		err := a.files.handleSessionError(a.runSession(ctx))
+		err := a.files.HandleSessionError(a.runSession(ctx))
 		if ctx.Err() != nil {
 			return nil
 		}

@@ -95,7 +95,7 @@ func (a *applier) readState(ctx context.Context, control *connection.Control) (*
 	if err = subscriberStore.RebindRestoredColumns(ctx); err != nil {
 		return nil, err
 	}
-	if err = a.files.checkAtRecovery(ctx, subscriberStore, sequencer, stopLSN); err != nil {
+	if err = a.files.CheckAtRecovery(ctx, subscriberStore, sequencer, stopLSN); err != nil {
 		return nil, err
 	}
 	state := sequencer.GetState()

@@ -14,7 +14,7 @@ import (
 // The leaves that exist at an upgrade or an adoption have no record of their first writer, and are classified by the XIDs of their
 // rows; see store/functions/local_partitions.sql. Those do not show a load that has followed the attachment, but the publisher's bounds can.
 
-// classifyPartitions precedes the session's first entry, so that the rows are those at the position of state. The fileChecker continues it.
+// classifyPartitions precedes the session's first entry, so that the rows are those at the position of state. The monitor.FileChecker continues it.
 func (s *session) classifyPartitions(ctx context.Context, state *order.State) error {
 	if err := store.RegisterRestoredPartitions(ctx, s.control.Store.Conn); err != nil {
 		return err
@@ -22,7 +22,7 @@ func (s *session) classifyPartitions(ctx context.Context, state *order.State) er
 	if err := s.excludeLocalPartitions(ctx, state); err != nil {
 		return err
 	}
-	s.files.mayClassifyPartitions = true
+	s.files.MayClassifyPartitions = true
 	return s.control.Store.ID.ClassifyUnrecordedPartitions(ctx, s.control.Store.Conn)
 }
 

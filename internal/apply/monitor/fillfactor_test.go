@@ -1,4 +1,4 @@
-package apply
+package monitor
 
 import (
 	"log/slog"
@@ -53,7 +53,7 @@ func TestFillfactorOfHotTablesIsLowWhilePruningIsBlocked(t *testing.T) {
 		}
 	}
 	pgserver.MustExec(t, conn, `CREATE INDEX ON indexed (amount); ALTER TABLE "tuned %s" SET (fillfactor = 80)`)
-	adjuster := newFillfactorAdjuster(subscriberStore.ID, slog.New(slog.DiscardHandler))
+	adjuster := NewFillfactorAdjuster(subscriberStore.ID, slog.New(slog.DiscardHandler))
 	requireOptions := func(isPruningBlocked bool, delay time.Duration, expected string) {
 		t.Helper()
 		topology.RequireNoError(t, adjuster.adjustTables(t.Context(), conn, isPruningBlocked, time.Now().Add(delay)))

@@ -1,4 +1,4 @@
-package apply
+package monitor
 
 import (
 	"context"
@@ -18,14 +18,14 @@ const (
 	fillfactorRestoreDelay = time.Minute
 )
 
-// fillfactorAdjuster keeps the updates of hot rows HOT while a prepared transaction or a long query blocks pruning.
+// FillfactorAdjuster keeps the updates of hot rows HOT while a prepared transaction or a long query blocks pruning.
 //
 // Pages then fill with versions, and each update that leaves its page adds an index entry, whose unique check visits
 // every version of the row. With a low fillfactor the row moves to a page that has room for many more versions. That
 // can multiply the size of the live rows, so it is done only to a table whose updates have already doubled it
 // (journal/decisions/hot-rows-without-pruning.md).
-type fillfactorAdjuster struct {
-	id          store.ID
+type FillfactorAdjuster struct {
+	Id          store.ID
 	logger      *slog.Logger
 	samples     map[pg.OID]*updateSample
 	restoreTime time.Time // zero once all fillfactors are restored
@@ -63,31 +63,31 @@ func (s *updateSample) shouldBeLowered(current store.UpdateCounts) bool {
 	return current.DeadRowCount >= current.RowCount && movedCount > updateCount/20 && movedCount < updateCount-updateCount/50
 }
 
-func newFillfactorAdjuster(id store.ID, logger *slog.Logger) *fillfactorAdjuster {
-	return &fillfactorAdjuster{id: id, logger: logger, samples: map[pg.OID]*updateSample{}, restoreTime: time.Now().Add(fillfactorRestoreDelay)}
+func NewFillfactorAdjuster(id store.ID, logger *slog.Logger) *FillfactorAdjuster {
+	return &FillfactorAdjuster{Id: id, logger: logger, samples: map[pg.OID]*updateSample{}, restoreTime: time.Now().Add(fillfactorRestoreDelay)}
 }
 
 // cancelRestoreDelay makes the next adjustTables without IsPruningBlocked restore all fillfactors.
-func (a *fillfactorAdjuster) cancelRestoreDelay() {
+func (a *FillfactorAdjuster) cancelRestoreDelay() {
 	if !a.restoreTime.IsZero() {
 		a.restoreTime = time.Now()
 	}
 }
 
-func (a *fillfactorAdjuster) adjustTables(ctx context.Context, conn *pgx.Conn, isPruningBlocked bool, now time.Time) error {
+func (a *FillfactorAdjuster) adjustTables(ctx context.Context, conn *pgx.Conn, isPruningBlocked bool, now time.Time) error {
 	if !isPruningBlocked {
 		clear(a.samples)
 		if a.restoreTime.IsZero() || now.Before(a.restoreTime) {
 			return nil
 		}
-		err := a.logStatements(a.id.RestoreFillfactors(ctx, conn, 0))
+		err := a.logStatements(a.Id.RestoreFillfactors(ctx, conn, 0))
 		if err == nil {
 			a.restoreTime = time.Time{}
 		}
 		return err
 	}
 	a.restoreTime = now.Add(fillfactorRestoreDelay)
-	tables, err := a.id.ListUpdateCounts(ctx, conn)
+	tables, err := a.Id.ListUpdateCounts(ctx, conn)
 	for _, counts := range tables {
 		if a.samples[counts.OID] == nil {
 			a.samples[counts.OID] = &updateSample{start: counts}
@@ -95,15 +95,15 @@ func (a *fillfactorAdjuster) adjustTables(ctx context.Context, conn *pgx.Conn, i
 		switch shouldLower := a.samples[counts.OID].shouldBeLowered(counts); {
 		case err != nil || shouldLower == counts.IsLowered:
 		case shouldLower:
-			err = a.logStatements(a.id.LowerFillfactor(ctx, conn, counts.OID))
+			err = a.logStatements(a.Id.LowerFillfactor(ctx, conn, counts.OID))
 		default:
-			err = a.logStatements(a.id.RestoreFillfactors(ctx, conn, counts.OID))
+			err = a.logStatements(a.Id.RestoreFillfactors(ctx, conn, counts.OID))
 		}
 	}
 	return err
 }
 
-func (a *fillfactorAdjuster) logStatements(statements []string, err error) error {
+func (a *FillfactorAdjuster) logStatements(statements []string, err error) error {
 	for _, statement := range statements {
 		a.logger.Info("changed a fillfactor, which is low only while hot rows cannot be pruned", "statement", statement)
 	}

@@ -1,4 +1,4 @@
-package apply
+package monitor
 
 import (
 	"cmp"
@@ -36,16 +36,16 @@ const (
 	maxCopyRetryDelay = 4 * time.Hour
 )
 
-// fileChecker reports the tables of the slice that were dropped, replaced, truncated or set UNLOGGED on the subscriber. The
+// FileChecker reports the tables of the slice that were dropped, replaced, truncated or set UNLOGGED on the subscriber. The
 // stream continues, because the same command may be about to arrive from the publisher. A table whose files have changed without
 // such evidence, and without a proof that it is complete, is copied. The checker outlasts sessions.
-type fileChecker struct {
-	progress      *status.Tracker
-	relay         *status.RelayClient
-	logger        *slog.Logger
-	nextCheckTime time.Time
+type FileChecker struct {
+	Progress      *status.Tracker
+	Relay         *status.RelayClient
+	Logger        *slog.Logger
+	NextCheckTime time.Time
 	horizon       store.FileHorizon
-	writtenLeaves target.WrittenLeaves
+	WrittenLeaves target.WrittenLeaves
 	// stopLSN is the entry of the last stop, or 0. No copy starts before the subscriber has passed it, because that entry can
 	// explain a rewrite which the operator has run for it, or would have to become part of the copy.
 	stopLSN pg.LSN
@@ -53,11 +53,11 @@ type fileChecker struct {
 	precedingLSN pg.LSN
 	copiedNames  []schema.TableName // of the last check
 	failedCopy   failedCopy
-	// mayClassifyPartitions is set once a session has run excludeLocalPartitions.
-	mayClassifyPartitions bool
+	// MayClassifyPartitions is set once a session has run excludeLocalPartitions.
+	MayClassifyPartitions bool
 }
 
-// failedCopy is a copy that only a fileChecker has required. It is canceled, so that the stream continues.
+// failedCopy is a copy that only a FileChecker has required. It is canceled, so that the stream continues.
 type failedCopy struct {
 	names      []schema.TableName // in UTF-8
 	cause      *failure.Error
@@ -73,13 +73,13 @@ type fileFindings struct {
 	isCopyDelayed bool
 }
 
-// handleSessionError returns a restart in place of the failure of a copy that only the checker has required.
-func (c *fileChecker) handleSessionError(err error) error {
+// HandleSessionError returns a restart in place of the failure of a copy that only the checker has required.
+func (c *FileChecker) HandleSessionError(err error) error {
 	if preceding, isPreceding := errors.AsType[*sessionerror.PrecedingEntry](err); isPreceding {
-		c.precedingLSN, c.nextCheckTime = preceding.Lsn, time.Time{}
+		c.precedingLSN, c.NextCheckTime = preceding.Lsn, time.Time{}
 		return err
 	}
-	settings := c.progress.GetSettings()
+	settings := c.Progress.GetSettings()
 	stop, isStop := errors.AsType[*sessionerror.Stop](err)
 	isCopyFailure := isStop && stop.IsCopy || protocol.HasCode(err, protocol.CodeBlocked)
 	if !isCopyFailure || len(c.copiedNames) == 0 || len(settings.CopyTables) == 0 ||
@@ -92,7 +92,7 @@ func (c *fileChecker) handleSessionError(err error) error {
 	failed := &c.failedCopy
 	failed.retryDelay = min(max(2*failed.retryDelay, minCopyRetryDelay), maxCopyRetryDelay)
 	failed.retryTime = time.Now().Add(failed.retryDelay)
-	described := sessionerror.NewReported(err, c.progress.Subscription, settings.Encoding).Cause
+	described := sessionerror.NewReported(err, c.Progress.Subscription, settings.Encoding).Cause
 	name := failed.names[0]
 	if slices.Contains(failed.names, described.Table) {
 		name = described.Table
@@ -100,19 +100,19 @@ func (c *fileChecker) handleSessionError(err error) error {
 	failed.cause = failure.New(failure.CodeCopyRequired, "its files have changed on the subscriber, so it may lack rows; if it is complete, call pgfanout.accept_table for it; "+
 		"its automatic copy has failed: %s", described.Cause).WithTable(name)
 	c.copiedNames = nil
-	c.nextCheckTime = time.Time{}
+	c.NextCheckTime = time.Time{}
 	return order.NewBoundedRestart("the automatic copy of table %s has failed: %s", name, described.Cause)
 }
 
-// checkAtRecovery makes the pending copies that only a check has required equal to those that it now requires. pgfanout.accept_table
+// CheckAtRecovery makes the pending copies that only a check has required equal to those that it now requires. pgfanout.accept_table
 // therefore cancels one. It requires the fence.
-func (c *fileChecker) checkAtRecovery(ctx context.Context, subscriberStore *store.Store, sequencer *order.Sequencer, stopLSN pg.LSN) error {
-	c.writtenLeaves.SetLeaves(nil) // a crash or a restore can have undone their records
+func (c *FileChecker) CheckAtRecovery(ctx context.Context, subscriberStore *store.Store, sequencer *order.Sequencer, stopLSN pg.LSN) error {
+	c.WrittenLeaves.SetLeaves(nil) // a crash or a restore can have undone their records
 	c.stopLSN = stopLSN
 	if state := sequencer.GetState(); state.Generation == 0 || state.Position.LSN > c.precedingLSN {
 		c.precedingLSN = 0
 	}
-	if time.Now().Before(c.nextCheckTime) {
+	if time.Now().Before(c.NextCheckTime) {
 		return nil
 	}
 	findings, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, sequencer.GetState().Position.LSN, true)
@@ -141,7 +141,7 @@ func (c *fileChecker) checkAtRecovery(ctx context.Context, subscriberStore *stor
 		delete(required, pending.Table)
 	}
 	for name := range required {
-		c.logger.Info("a table must be copied", "table", sessionerror.ToUTF8(settings.Encoding, name.String()), "reason", "its files have changed on the subscriber, and nothing proves that it has all rows")
+		c.Logger.Info("a table must be copied", "table", sessionerror.ToUTF8(settings.Encoding, name.String()), "reason", "its files have changed on the subscriber, and nothing proves that it has all rows")
 		settings.CopyTables = append(settings.CopyTables, entry.PendingCopy{Table: name, Mode: entry.CopyModeWiden, IsCancelable: true})
 	}
 	if slices.Equal(settings.CopyTables, previous) {
@@ -155,11 +155,11 @@ func (c *fileChecker) checkAtRecovery(ctx context.Context, subscriberStore *stor
 }
 
 // checkInSession ends the session if a table needs a copy, which the next one records.
-func (c *fileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id store.ID) error {
-	if time.Now().Before(c.nextCheckTime) {
+func (c *FileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id store.ID) error {
+	if time.Now().Before(c.NextCheckTime) {
 		return nil
 	}
-	findings, err := c.checkTables(ctx, conn, id, c.progress.GetAppliedLSN(), false)
+	findings, err := c.checkTables(ctx, conn, id, c.Progress.GetAppliedLSN(), false)
 	if err != nil {
 		return err
 	}
@@ -169,20 +169,20 @@ func (c *fileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id sto
 	return c.loadWrittenLeaves(ctx, conn, id)
 }
 
-// runFinalCheck runs after ctx has ended, so that a dump of a stopped subscriber has no records of recently dropped tables,
+// RunFinalCheck runs after ctx has ended, so that a dump of a stopped subscriber has no records of recently dropped tables,
 // and maintenance finds a recent horizon.
-func (c *fileChecker) runFinalCheck(ctx context.Context, subscriberStore *store.Store) error {
+func (c *FileChecker) RunFinalCheck(ctx context.Context, subscriberStore *store.Store) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalFileCheckTimeout)
 	defer cancel()
-	_, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, c.progress.GetAppliedLSN(), true)
+	_, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, c.Progress.GetAppliedLSN(), true)
 	return err
 }
 
 // checkTables calls progress.StartCheck. mustStore is as in store.ID.CheckFilesSince.
-func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.ID, appliedLSN pg.LSN, mustStore bool) (findings fileFindings, err error) {
+func (c *FileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.ID, appliedLSN pg.LSN, mustStore bool) (findings fileFindings, err error) {
 	startTime := time.Now()
-	c.progress.StartCheck()
-	if c.mayClassifyPartitions {
+	c.Progress.StartCheck()
+	if c.MayClassifyPartitions {
 		if err = id.ClassifyUnrecordedPartitions(ctx, conn); err != nil {
 			return findings, err
 		}
@@ -211,28 +211,28 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 		findings.addCause(c.failedCopy.cause)
 	}
 	c.copiedNames = findings.copiedNames
-	c.progress.SetFileFindings(len(findings.copiedNames) > 0 || findings.isCopyDelayed, findings.cause)
+	c.Progress.SetFileFindings(len(findings.copiedNames) > 0 || findings.isCopyDelayed, findings.cause)
 	if len(findings.copiedNames) == 0 {
-		c.nextCheckTime = time.Now().Add(min(fileCheckPauseFactor*time.Since(startTime), maxFileCheckPause))
+		c.NextCheckTime = time.Now().Add(min(fileCheckPauseFactor*time.Since(startTime), maxFileCheckPause))
 	}
 	return findings, nil
 }
 
-func (c *fileChecker) loadWrittenLeaves(ctx context.Context, conn *pgx.Conn, id store.ID) error {
+func (c *FileChecker) loadWrittenLeaves(ctx context.Context, conn *pgx.Conn, id store.ID) error {
 	isWritten := map[target.Leaf]bool{}
 	err := id.VisitWrittenLeaves(ctx, conn, func(table, leaf pg.OID) { isWritten[target.Leaf{TableOID: table, OID: leaf}] = true })
 	if err == nil {
-		c.writtenLeaves.SetLeaves(isWritten)
+		c.WrittenLeaves.SetLeaves(isWritten)
 	}
 	return err
 }
 
 // classifyTables forgets the tables that have left the slice. While the relay cannot list the slice, all tables count as part
 // of it, and none is copied.
-func (c *fileChecker) classifyTables(ctx context.Context, conn *pgx.Conn, id store.ID, tables []store.IncompleteTable, unlogged []store.UnloggedTable) (fileFindings, error) {
+func (c *FileChecker) classifyTables(ctx context.Context, conn *pgx.Conn, id store.ID, tables []store.IncompleteTable, unlogged []store.UnloggedTable) (fileFindings, error) {
 	relayCtx, cancel := context.WithTimeout(ctx, status.ReportTimeout)
 	defer cancel()
-	slice, relayErr := c.relay.GetClient().GetOrigins(relayCtx, c.progress.Subscription)
+	slice, relayErr := c.Relay.GetClient().GetOrigins(relayCtx, c.Progress.Subscription)
 	var findings fileFindings
 	isInSlice := func(name schema.TableName) bool { return relayErr != nil || alter.ContainsTable(slice, name.Quote()) }
 	for _, table := range tables {

@@ -1,4 +1,4 @@
-package apply
+package monitor
 
 import (
 	"context"
@@ -23,8 +23,8 @@ const (
 	partitionTimeout = 4 * time.Second
 )
 
-// runChecks does the session's periodic work on a connection of its own.
-func (m *monitor) runChecks() error {
+// RunChecks does the session's periodic work on a connection of its own.
+func (m *Monitor) RunChecks() error {
 	conn, err := m.JoinSession("")
 	if err != nil {
 		return err
@@ -40,7 +40,7 @@ func (m *monitor) runChecks() error {
 		select {
 		case <-ticker.C:
 			err = m.runQueries(m.checkAll)
-		case obsolete := <-m.cleanups:
+		case obsolete := <-m.Cleanups:
 			err = m.runQueries(func(ctx context.Context) error {
 				return store.DeleteObsolete(ctx, conn, m.Store.ID, obsolete)
 			})
@@ -51,8 +51,8 @@ func (m *monitor) runChecks() error {
 	return err
 }
 
-// restartHistory keeps a monitor from ending every attempt at one transaction. It outlasts sessions.
-type restartHistory struct {
+// RestartHistory keeps a monitor from ending every attempt at one transaction. It outlasts sessions.
+type RestartHistory struct {
 	// outdatedLSN is the position of the last restart for a changed table.
 	outdatedLSN pg.LSN
 	// silenceCount is the number of sessions that a silent connection has ended at silenceLSN.
@@ -62,13 +62,13 @@ type restartHistory struct {
 	stagingSilenceCount int
 }
 
-type monitor struct {
+type Monitor struct {
 	*connection.Connector
-	progress *status.Tracker
-	files    *fileChecker
-	tables   *tablecache.Cache
-	cleanups <-chan order.Cleanup
-	restarts *restartHistory
+	Progress *status.Tracker
+	Files    *FileChecker
+	Tables   *tablecache.Cache
+	Cleanups <-chan order.Cleanup
+	Restarts *RestartHistory
 
 	conn                 *pgx.Conn
 	nextTableCheck       time.Time
@@ -79,13 +79,13 @@ type monitor struct {
 	copiedSizes          map[int64]int64 // by PID, from the last workingPIDsSQL
 }
 
-func (m *monitor) runQueries(run func(context.Context) error) error {
+func (m *Monitor) runQueries(run func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(m.Ctx, connection.ControlTimeout)
 	defer cancel()
 	return run(ctx)
 }
 
-func (m *monitor) checkAll(ctx context.Context) error {
+func (m *Monitor) checkAll(ctx context.Context) error {
 	if err := m.recordCheckpoint(ctx); err != nil {
 		return err
 	}
@@ -95,11 +95,11 @@ func (m *monitor) checkAll(ctx context.Context) error {
 	if err := m.confirmProgress(ctx); err != nil {
 		return err
 	}
-	if err := m.progress.TakeLossReport(); err != nil {
+	if err := m.Progress.TakeLossReport(); err != nil {
 		return err
 	}
 	if start := time.Now(); start.After(m.nextTableCheck) {
-		hasChanged, err := m.tables.HasTableChanged(ctx, m.conn)
+		hasChanged, err := m.Tables.HasTableChanged(ctx, m.conn)
 		if err == nil && !hasChanged {
 			hasChanged, err = m.needsRestorer(ctx)
 		}
@@ -107,15 +107,15 @@ func (m *monitor) checkAll(ctx context.Context) error {
 			return err
 		}
 		// A copy would start over, so the restart waits for its end, as for that of a transaction that it has interrupted.
-		if lsn := m.progress.GetAppliedLSN(); hasChanged && !m.progress.IsCopying() && (lsn != m.restarts.outdatedLSN || m.Activity.AwaitCount.Load() == 0) {
-			m.restarts.outdatedLSN = lsn
+		if lsn := m.Progress.GetAppliedLSN(); hasChanged && !m.Progress.IsCopying() && (lsn != m.Restarts.outdatedLSN || m.Activity.AwaitCount.Load() == 0) {
+			m.Restarts.outdatedLSN = lsn
 			return order.NewRestart("the definition of a table has changed on the subscriber")
 		}
 		if err := m.Activity.CheckXminAge(ctx, m.conn); err != nil {
 			return err
 		}
 		// A model that is outdated can still refer to one.
-		if !hasChanged && !m.progress.IsCopying() {
+		if !hasChanged && !m.Progress.IsCopying() {
 			if err := store.DropUnusedExecutors(ctx, m.conn); err != nil {
 				return err
 			}
@@ -125,19 +125,19 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		}
 		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
 	}
-	if err := m.progress.FlushShare.AddSample(ctx, m.conn, m.Activity); err != nil {
+	if err := m.Progress.FlushShare.AddSample(ctx, m.conn, m.Activity); err != nil {
 		return err
 	}
 	return m.checkStall(ctx)
 }
 
 // recordCheckpoint runs less often once its row has many versions, which an old transaction keeps from being pruned.
-func (m *monitor) recordCheckpoint(ctx context.Context) error {
+func (m *Monitor) recordCheckpoint(ctx context.Context) error {
 	start := time.Now()
 	if start.Before(m.nextCheckpointRecord) {
 		return nil
 	}
-	appliedLSN := m.progress.GetAppliedLSN()
+	appliedLSN := m.Progress.GetAppliedLSN()
 	err := m.Store.ID.RecordCheckpoint(ctx, m.conn, appliedLSN != m.recordedLSN)
 	m.recordedLSN = appliedLSN
 	m.nextCheckpointRecord = time.Now().Add(min(20*time.Since(start), maxCheckpointRecordInterval))
@@ -145,21 +145,21 @@ func (m *monitor) recordCheckpoint(ctx context.Context) error {
 }
 
 // countSavedRows precedes the first confirmation of a session, so that the report which ends a wait for a copy has its rows.
-func (m *monitor) countSavedRows(ctx context.Context) error {
+func (m *Monitor) countSavedRows(ctx context.Context) error {
 	start := time.Now()
 	if start.Before(m.nextSavedRowCount) {
 		return nil
 	}
 	rowCount, err := m.Store.ID.EstimateSavedRowCount(ctx, m.conn)
 	if rowCount != nil {
-		m.progress.SavedRowCount.Store(*rowCount)
+		m.Progress.SavedRowCount.Store(*rowCount)
 	}
 	m.nextSavedRowCount = time.Now().Add(max(tableCheckInterval, 100*time.Since(start)))
 	return err
 }
 
-// recordFinalNames runs after ctx has ended, for the dump of a stopped subscriber.
-func recordFinalNames(ctx context.Context, conn *pgx.Conn) error {
+// RecordFinalNames runs after ctx has ended, for the dump of a stopped subscriber.
+func RecordFinalNames(ctx context.Context, conn *pgx.Conn) error {
 	const timeout = 2 * time.Second // limits the delay of the applier's exit
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
@@ -167,21 +167,21 @@ func recordFinalNames(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // confirmProgress makes the applied position durable, and proves that the session has not been fenced.
-func (m *monitor) confirmProgress(ctx context.Context) (err error) {
+func (m *Monitor) confirmProgress(ctx context.Context) (err error) {
 	// The session that follows a copy records its tables, and no earlier check may satisfy a wait.
-	if !m.progress.IsCopying() {
-		if err = m.files.checkInSession(ctx, m.conn, m.Store.ID); err != nil {
+	if !m.Progress.IsCopying() {
+		if err = m.Files.checkInSession(ctx, m.conn, m.Store.ID); err != nil {
 			return err
 		}
 	}
-	mark, isConfirmed := m.progress.GetApplied()
+	mark, isConfirmed := m.Progress.GetApplied()
 	if isConfirmed {
 		err = store.RequireSameStore(ctx, m.conn)
 	} else {
 		err = store.Flush(ctx, m.conn)
 	}
 	if err == nil {
-		m.progress.FinishCheck(mark)
+		m.Progress.FinishCheck(mark)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-package apply
+package monitor
 
 import (
 	"context"
@@ -24,39 +24,39 @@ const (
 )
 
 // follower copies from the publisher what is not in the stream: the values of sequences, and the origins
-// by which package cycle detects a cycle. Its connection also serves the fillfactorAdjuster.
+// by which package cycle detects a cycle. Its connection also serves the FillfactorAdjuster.
 type follower struct {
 	*connection.Connector
 	relay       *status.RelayClient
-	conn        *pgx.Conn
+	Conn        *pgx.Conn
 	failures    *task.FailureLog
-	fillfactors *fillfactorAdjuster
+	fillfactors *FillfactorAdjuster
 	cycles      *cycle.Detector
 }
 
-// openFollower fails if the subscription is known to close a cycle.
-func openFollower(c *connection.Connector, relay *status.RelayClient, cycles *cycle.Detector, fillfactors *fillfactorAdjuster, isCopying bool) (*follower, error) {
+// OpenFollower fails if the subscription is known to close a cycle.
+func OpenFollower(c *connection.Connector, relay *status.RelayClient, cycles *cycle.Detector, fillfactors *FillfactorAdjuster, isCopying bool) (*follower, error) {
 	utf8Connector := *c
 	utf8Connector.Encoding = "UTF8"
 	conn, err := utf8Connector.JoinSession("SET lock_timeout = '100ms'; SET synchronous_commit = local")
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{Connector: c, relay: relay, conn: conn, cycles: cycles, failures: task.NewFailureLog(fillfactors.logger, "maintain the sequences and fillfactors")}
+	f := &follower{Connector: c, relay: relay, Conn: conn, cycles: cycles, failures: task.NewFailureLog(fillfactors.logger, "maintain the sequences and fillfactors")}
 	f.fillfactors = fillfactors
 	if err := f.checkCycle(); err != nil {
 		sqlconn.Close(conn)
 		return nil, err
 	}
-	// A session that stops or copies can end before the first interval of followPublisher.
+	// A session that stops or copies can end before the first interval of FollowPublisher.
 	if isCopying || !c.Activity.IsPruningBlocked.Load() {
 		f.failures.Record(f.adjustFillfactors(isCopying))
 	}
 	return f, nil
 }
 
-func (f *follower) followPublisher(isCopying func() bool) error {
-	defer sqlconn.Close(f.conn)
+func (f *follower) FollowPublisher(isCopying func() bool) error {
+	defer sqlconn.Close(f.Conn)
 	var previousDuration time.Duration
 	for interval := minFollowInterval; task.Sleep(f.Ctx, interval) == nil; {
 		start := time.Now()
@@ -77,7 +77,7 @@ func (f *follower) followPublisher(isCopying func() bool) error {
 func (f *follower) checkCycle() error {
 	ctx, cancel := context.WithTimeout(f.Ctx, connection.ControlTimeout)
 	defer cancel()
-	if isPossible, err := cycle.IsPossible(ctx, f.conn); err != nil {
+	if isPossible, err := cycle.IsPossible(ctx, f.Conn); err != nil {
 		return err
 	} else if !isPossible {
 		return f.cycles.SetRoute(cycle.Route{})
@@ -86,18 +86,18 @@ func (f *follower) checkCycle() error {
 	if err != nil {
 		return nil //nolint:nilerr // the change log must be applied while the publisher is down, when no row can circulate
 	}
-	route, err := cycle.FindRoute(ctx, f.conn, tables)
+	route, err := cycle.FindRoute(ctx, f.Conn, tables)
 	if err == nil {
-		err = route.RequireAccepted(ctx, f.conn, tables)
+		err = route.RequireAccepted(ctx, f.Conn, tables)
 	}
 	if err != nil {
-		return errors.Join(err, f.Store.ID.RecordOrigins(ctx, f.conn, nil))
+		return errors.Join(err, f.Store.ID.RecordOrigins(ctx, f.Conn, nil))
 	}
-	return errors.Join(f.cycles.SetRoute(route), f.Store.ID.RecordOrigins(ctx, f.conn, tables))
+	return errors.Join(f.cycles.SetRoute(route), f.Store.ID.RecordOrigins(ctx, f.Conn, tables))
 }
 
-// probeCycle returns when the received messages may be applied.
-func (f *follower) probeCycle(messages []byte) error {
+// ProbeCycle returns when the received messages may be applied.
+func (f *follower) ProbeCycle(messages []byte) error {
 	delay, err := f.cycles.ObserveMessages(messages, time.Now())
 	if err != nil || delay == 0 {
 		return err
@@ -112,7 +112,7 @@ func (f *follower) adjustFillfactors(isCopying bool) error {
 		f.fillfactors.cancelRestoreDelay() // the copied rows would take ten times their space
 	}
 	mayLower := !isCopying && f.Activity.IsPruningBlocked.Load() && f.Subscription.GetSchemaChanges() != config.SchemaChangesNone
-	if err := f.fillfactors.adjustTables(ctx, f.conn, mayLower, time.Now()); !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+	if err := f.fillfactors.adjustTables(ctx, f.Conn, mayLower, time.Now()); !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		return err
 	}
 	return nil // a VACUUM holds the lock
@@ -121,7 +121,7 @@ func (f *follower) adjustFillfactors(isCopying bool) error {
 func (f *follower) advanceSequences() error {
 	ctx, cancel := context.WithTimeout(f.Ctx, connection.ControlTimeout)
 	defer cancel()
-	columns, err := sequences.ListColumns(ctx, f.conn, f.Store.ID)
+	columns, err := sequences.ListColumns(ctx, f.Conn, f.Store.ID)
 	if len(columns) == 0 {
 		return err
 	}
@@ -129,5 +129,5 @@ func (f *follower) advanceSequences() error {
 	if err != nil {
 		return err
 	}
-	return sequences.FollowPublisher(ctx, f.conn, columns, values)
+	return sequences.FollowPublisher(ctx, f.Conn, columns, values)
 }

@@ -1,4 +1,4 @@
-package apply
+package monitor
 
 import (
 	"cmp"
@@ -22,17 +22,17 @@ const (
 	maxStatementRetryDelay   = 10 * time.Minute
 )
 
-// indexBuilder runs the statements of pgfanout.pending_statements beside the stream. They wait for the prepared
+// IndexBuilder runs the statements of pgfanout.pending_statements beside the stream. They wait for the prepared
 // transactions on their tables, whose verdicts only the stream delivers.
-type indexBuilder struct {
-	connector  *connection.Connector
-	logger     *slog.Logger
+type IndexBuilder struct {
+	Connector  *connection.Connector
+	Logger     *slog.Logger
 	retryDelay time.Duration
 }
 
-func (b *indexBuilder) runStatements() error {
-	ctx := b.connector.Ctx
-	conn, err := b.connector.JoinSession("SET lock_timeout = 0")
+func (b *IndexBuilder) RunStatements() error {
+	ctx := b.Connector.Ctx
+	conn, err := b.Connector.JoinSession("SET lock_timeout = 0")
 	if err != nil {
 		return err
 	}
@@ -45,8 +45,8 @@ func (b *indexBuilder) runStatements() error {
 	return err
 }
 
-func (b *indexBuilder) runNextStatement(ctx context.Context, conn *pgx.Conn) error {
-	pending, err := b.connector.Store.ID.LockPendingStatement(ctx, conn)
+func (b *IndexBuilder) runNextStatement(ctx context.Context, conn *pgx.Conn) error {
+	pending, err := b.Connector.Store.ID.LockPendingStatement(ctx, conn)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (b *indexBuilder) runNextStatement(ctx context.Context, conn *pgx.Conn) err
 	return task.Sleep(ctx, b.retryDelay)
 }
 
-func (b *indexBuilder) runStatement(ctx context.Context, conn *pgx.Conn, pending store.PendingStatement) error {
+func (b *IndexBuilder) runStatement(ctx context.Context, conn *pgx.Conn, pending store.PendingStatement) error {
 	index, isValid, err := store.FindPendingIndex(ctx, conn, pending)
 	if index != 0 && !isValid {
 		_, err = conn.Exec(ctx, "DROP INDEX CONCURRENTLY "+pending.IndexName)
@@ -69,13 +69,13 @@ func (b *indexBuilder) runStatement(ctx context.Context, conn *pgx.Conn, pending
 	}
 	// A rollback for a conflict, a lack of resources and an I/O error can pass.
 	if state := sqlconn.GetErrorCode(err); state != "" && slices.Contains([]string{"40", "53", "58"}, state[:2]) {
-		b.logger.Warn("a schema change failed and will be repeated", "statement", sessionerror.ToUTF8(b.connector.Encoding, pending.SQL), "cause", sessionerror.ToUTF8(b.connector.Encoding, sessionerror.DescribeCause(err)))
+		b.Logger.Warn("a schema change failed and will be repeated", "statement", sessionerror.ToUTF8(b.Connector.Encoding, pending.SQL), "cause", sessionerror.ToUTF8(b.Connector.Encoding, sessionerror.DescribeCause(err)))
 		b.retryDelay = min(max(2*b.retryDelay, pendingStatementInterval), maxStatementRetryDelay)
 		return nil
 	}
 	b.retryDelay = 0
 	if err != nil {
-		b.logger.Warn("omitted a schema change", "statement", sessionerror.ToUTF8(b.connector.Encoding, pending.SQL), "cause", sessionerror.ToUTF8(b.connector.Encoding, sessionerror.DescribeCause(err)))
+		b.Logger.Warn("omitted a schema change", "statement", sessionerror.ToUTF8(b.Connector.Encoding, pending.SQL), "cause", sessionerror.ToUTF8(b.Connector.Encoding, sessionerror.DescribeCause(err)))
 	}
 	_, err = store.DeletePendingStatement(ctx, conn, pending)
 	return err

@@ -1,4 +1,4 @@
-package apply
+package monitor
 
 import (
 	"context"
@@ -19,9 +19,9 @@ const workingPIDsSQL = `SELECT ARRAY(SELECT pid FROM pg_catalog.pg_stat_activity
 	(SELECT pg_catalog.json_object_agg(pid, bytes_processed) FROM pg_catalog.pg_stat_progress_copy WHERE pid = ANY ($1) AND bytes_processed > 0)`
 
 // checkStall detects a connection that has gone silent, while allowing a statement any duration.
-func (m *monitor) checkStall(ctx context.Context) error {
-	if !m.progress.IsCopying() {
-		m.restarts.stagingSilenceCount = 0
+func (m *Monitor) checkStall(ctx context.Context) error {
+	if !m.Progress.IsCopying() {
+		m.Restarts.stagingSilenceCount = 0
 	}
 	var waiting []*connection.StagingActivity
 	isStaging := map[int64]bool{}
@@ -51,13 +51,13 @@ func (m *monitor) checkStall(ctx context.Context) error {
 	}
 	m.copiedSizes = copiedSizes
 	for _, writer := range waiting {
-		if err := writer.Silence.RecordCheck(slices.Contains(workingPIDs, writer.Pid), &m.restarts.stagingSilenceCount); err != nil {
+		if err := writer.Silence.RecordCheck(slices.Contains(workingPIDs, writer.Pid), &m.Restarts.stagingSilenceCount); err != nil {
 			return err
 		}
 	}
-	if lsn := m.progress.GetAppliedLSN(); lsn != m.restarts.silenceLSN {
-		m.restarts.silenceLSN, m.restarts.silenceCount = lsn, 0
+	if lsn := m.Progress.GetAppliedLSN(); lsn != m.Restarts.silenceLSN {
+		m.Restarts.silenceLSN, m.Restarts.silenceCount = lsn, 0
 	}
 	isStreamWorking := slices.ContainsFunc(workingPIDs, func(pid int64) bool { return !isStaging[pid] })
-	return m.silence.RecordCheck(!isStreamWaiting || isStreamWorking, &m.restarts.silenceCount)
+	return m.silence.RecordCheck(!isStreamWaiting || isStreamWorking, &m.Restarts.silenceCount)
 }

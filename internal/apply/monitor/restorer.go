@@ -1,4 +1,4 @@
-package apply
+package monitor
 
 import (
 	"cmp"
@@ -14,28 +14,28 @@ import (
 	"pgfanout/internal/base/task"
 )
 
-// objectRestorer creates the objects that repair SQL has dropped for a schema change that was then rolled back or skipped.
-type objectRestorer struct {
-	connector     *connection.Connector
-	getAppliedLSN func() pg.LSN
+// ObjectRestorer creates the objects that repair SQL has dropped for a schema change that was then rolled back or skipped.
+type ObjectRestorer struct {
+	Connector     *connection.Connector
+	GetAppliedLSN func() pg.LSN
 }
 
 // needsRestorer reports whether repair SQL has saved objects since startSchemaTasks, or since the restorer has finished.
-func (m *monitor) needsRestorer(ctx context.Context) (bool, error) {
+func (m *Monitor) needsRestorer(ctx context.Context) (bool, error) {
 	if m.Activity.HasRestorer.Load() {
 		return false, nil
 	}
 	return (&store.Store{ID: m.Store.ID, Conn: m.conn}).HasDroppedObjects(ctx)
 }
 
-// restoreObjects holds a connection until no object is left.
-func (r *objectRestorer) restoreObjects() error {
-	ctx := r.connector.Ctx
-	conn, err := r.connector.JoinSession("SET lock_timeout = 0")
+// RestoreObjects holds a connection until no object is left.
+func (r *ObjectRestorer) RestoreObjects() error {
+	ctx := r.Connector.Ctx
+	conn, err := r.Connector.JoinSession("SET lock_timeout = 0")
 	if err != nil {
 		return err
 	}
-	records := &store.Store{ID: r.connector.Store.ID, Conn: conn}
+	records := &store.Store{ID: r.Connector.Store.ID, Conn: conn}
 	for hasObjects := true; hasObjects && err == nil; {
 		err = cmp.Or(task.Sleep(ctx, pendingStatementInterval), pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return r.restoreAbandoned(ctx, records) }))
 		if err == nil {
@@ -44,14 +44,14 @@ func (r *objectRestorer) restoreObjects() error {
 	}
 	sqlconn.Close(conn)
 	if err == nil {
-		r.connector.Activity.HasRestorer.Store(false)
+		r.Connector.Activity.HasRestorer.Store(false)
 		<-ctx.Done()
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
-func (r *objectRestorer) restoreAbandoned(ctx context.Context, records *store.Store) error {
-	objects, err := records.LockAbandonedObjects(ctx, r.getAppliedLSN())
+func (r *ObjectRestorer) restoreAbandoned(ctx context.Context, records *store.Store) error {
+	objects, err := records.LockAbandonedObjects(ctx, r.GetAppliedLSN())
 	if err != nil {
 		return err
 	}
