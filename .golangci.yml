@@ -100,6 +100,9 @@ linters:
         apply-monitor:
           files: ["**/internal/apply/monitor/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/admin }]
+        apply-admin:
+          files: ["**/internal/apply/admin/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/apply$ }]
         schedule:
           files: ["**/internal/apply/schedule/**", "!$test"]
           list-mode: strict

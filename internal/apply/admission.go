@@ -8,6 +8,7 @@ import (
 
 	"fmt"
 
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
@@ -16,7 +17,7 @@ import (
 
 // openAdmittedStore is openStore that creates a store only after admitNewSubscriber.
 func (s *session) openAdmittedStore(ctx context.Context, conn *pgx.Conn) (*store.Store, error) {
-	if err := CheckDownstreamSlots(ctx, conn, s.subscription); err != nil {
+	if err := admin.CheckDownstreamSlots(ctx, conn, s.subscription); err != nil {
 		return nil, err
 	}
 	found, err := store.Find(ctx, conn, s.subscription.Name)

@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/alter"
 	"pgfanout/internal/apply/batch"
 	"pgfanout/internal/apply/connection"
@@ -169,7 +170,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 			untriedRelayCount--
 			continue
 		}
-		current := a.recordFailure(explainLoss(ctx, a.subscription, err), start, &retries)
+		current := a.recordFailure(admin.ExplainLoss(ctx, a.subscription, err), start, &retries)
 		if current.State != protocol.StateLost {
 			loss = lossTimer{}
 		} else if loss.recordLoss(a.progress.GetReport().Generation, time.Now()) > lostTimeout {

@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/config"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
@@ -156,7 +156,7 @@ func TestCopyUnderLoadIsInvisibleToOlderSnapshot(t *testing.T) {
 func TestCopyKeepsIndexesOfTableWithRows(t *testing.T) {
 	top, subscriber := createLargeCopy(t, 0, "")
 	subscriber.MustExec(t, "INSERT INTO item VALUES (0)")
-	maintenance, err := apply.StartMaintenance(t.Context(), &config.Subscription{Name: subscriber.Name, DSN: subscriber.GetDSN()})
+	maintenance, err := admin.StartMaintenance(t.Context(), &config.Subscription{Name: subscriber.Name, DSN: subscriber.GetDSN()})
 	topology.RequireNoError(t, err)
 	topology.RequireNoError(t, maintenance.ClearState(t.Context(), false))
 	maintenance.Close()

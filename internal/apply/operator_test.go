@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/config"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
@@ -34,7 +34,7 @@ func TestProgressListsTransactionPreparedAheadOfPosition(t *testing.T) {
 	subscriber.MustExec(t, "BEGIN; INSERT INTO pgfanout.markers SELECT 1, 0 FROM pg_advisory_xact_lock((1::int8 << 56) + (2::int8 << 53) + (1::int8 << 32)); PREPARE TRANSACTION 'ahead'")
 	cfg, err := config.Load(top.ConfigPath)
 	topology.RequireNoError(t, err)
-	progress, err := apply.ReadProgress(t.Context(), &cfg.Subscriptions[0])
+	progress, err := admin.ReadProgress(t.Context(), &cfg.Subscriptions[0])
 	topology.RequireNoError(t, err)
 	if list := progress.Prepared; len(list) != 2 || list[0].GID != "tracked" || list[1].GID != "ahead" ||
 		list[1].LSN.String() != "8/0" || list[1].PreparedAt.Before(list[0].PreparedAt) {

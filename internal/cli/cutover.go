@@ -11,7 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
@@ -69,7 +69,7 @@ func (p *promotion) checkChangeLogApplied(ctx context.Context) error {
 		}
 		endLSN = max(endLSN, current.Relay.EndLSN)
 	}
-	progress, err := apply.ReadProgress(ctx, p.subscription)
+	progress, err := admin.ReadProgress(ctx, p.subscription)
 	if err != nil {
 		return err
 	}

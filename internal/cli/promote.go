@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/failover"
 	"pgfanout/internal/apply/sequences"
 	"pgfanout/internal/apply/store"
@@ -84,7 +84,7 @@ of --print-fence first. resync --force and uninstall remove the fence.`,
 }
 
 func (p *promotion) promoteSubscriber(ctx context.Context) error {
-	_, err := apply.ReadProgress(ctx, p.subscription)
+	_, err := admin.ReadProgress(ctx, p.subscription)
 	wasPromoted := failure.HasCode(err, failure.CodePromoted) // by a run that may have been interrupted
 	if !wasPromoted {
 		if err := p.tolerateIf(p.isForced, failover.RequireAllHosts(ctx, p.subscription)); err != nil {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -33,7 +33,7 @@ func (p *promotion) waitWhileStreaming(ctx context.Context) error {
 	if err != nil {
 		return p.tolerateIf(p.isForced, err)
 	}
-	inspected, err := apply.Inspect(ctx, conn, p.subscription.Name)
+	inspected, err := admin.Inspect(ctx, conn, p.subscription.Name)
 	sqlconn.Close(conn)
 	if inspected == nil {
 		return p.tolerateIf(p.isForced, err)

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
@@ -17,10 +17,10 @@ import (
 
 // release is a subscription that is about to give up its position, with its applier fenced.
 type release struct {
-	*apply.Maintenance
+	*admin.Maintenance
 	name    string
 	relays  *relayset.Set
-	pending []apply.PendingTransaction // with the verdicts that the relays know
+	pending []admin.PendingTransaction // with the verdicts that the relays know
 	// isCopyNext is set if a copy will deliver the outcomes. A commit before it would show readers a
 	// transaction without the earlier ones that the subscriber lacks.
 	isCopyNext bool
@@ -28,7 +28,7 @@ type release struct {
 
 // startRelease fences the applier. The caller closes the result.
 func startRelease(ctx context.Context, relays *relayset.Set, subscription *config.Subscription) (*release, error) {
-	maintenance, err := apply.StartMaintenance(ctx, subscription)
+	maintenance, err := admin.StartMaintenance(ctx, subscription)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +40,7 @@ func startRelease(ctx context.Context, relays *relayset.Set, subscription *confi
 }
 
 // planRelease reads the pending transactions and their verdicts.
-func planRelease(ctx context.Context, relays *relayset.Set, subscription *config.Subscription, maintenance *apply.Maintenance) (*release, error) {
+func planRelease(ctx context.Context, relays *relayset.Set, subscription *config.Subscription, maintenance *admin.Maintenance) (*release, error) {
 	pending, err := maintenance.ListPending(ctx)
 	if err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ var errAllOrdered = errors.New("all commits are ordered")
 func (r *release) orderCommits(ctx context.Context, publications []string) error {
 	unordered := r.pending
 	findCommit := func() int {
-		return slices.IndexFunc(unordered, func(transaction apply.PendingTransaction) bool { return transaction.Verdict == protocol.VerdictCommit })
+		return slices.IndexFunc(unordered, func(transaction admin.PendingTransaction) bool { return transaction.Verdict == protocol.VerdictCommit })
 	}
 	if findCommit() < 0 {
 		return nil
@@ -111,7 +111,7 @@ func (r *release) orderCommits(ctx context.Context, publications []string) error
 		if header.Kind == entry.CommitPrepared && slices.Contains(committedLSNs, header.PrepareLSN) {
 			return nil
 		}
-		index := slices.IndexFunc(unordered, func(transaction apply.PendingTransaction) bool {
+		index := slices.IndexFunc(unordered, func(transaction admin.PendingTransaction) bool {
 			return header.Kind == entry.CommitPrepared && transaction.LSN == header.PrepareLSN
 		})
 		if index < 0 {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
@@ -124,7 +124,7 @@ func resyncTables(ctx context.Context, output console, cfg *config.Config, subsc
 		return err
 	}
 	defer collector.Relays.Close()
-	progress, err := apply.ReadProgress(ctx, subscription)
+	progress, err := admin.ReadProgress(ctx, subscription)
 	if err != nil {
 		return err
 	}
@@ -141,7 +141,7 @@ func resyncTables(ctx context.Context, output console, cfg *config.Config, subsc
 		output.printf("a copy of all tables is already outstanding; `pgfanout wait %s` awaits it\n", subscription.Name)
 		return nil
 	}
-	if err := apply.RequestCopy(ctx, subscription, names); err != nil {
+	if err := admin.RequestCopy(ctx, subscription, names); err != nil {
 		return err
 	}
 	for _, name := range names {

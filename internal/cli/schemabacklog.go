@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/cli/schemadiff"
@@ -70,7 +70,7 @@ type appliedSchema struct {
 // waitForBacklog returns nil if no change will continue from the subscriber's position. It awaits
 // neither a copy nor a stopped subscription, which may need the SQL to resume.
 func (b schemaBacklog) waitForBacklog(ctx context.Context) (*appliedSchema, error) {
-	progress, err := apply.ReadProgress(ctx, b.subscription)
+	progress, err := admin.ReadProgress(ctx, b.subscription)
 	if failure.HasCode(err, failure.CodePromoted) {
 		return nil, nil
 	} else if err != nil || progress.Generation == 0 {
@@ -97,7 +97,7 @@ func (b schemaBacklog) waitForBacklog(ctx context.Context) (*appliedSchema, erro
 			return nil, fmt.Errorf("it has not applied %s within --timeout %s", lsn, b.timeout)
 		}
 	}
-	if progress, err = apply.ReadProgress(ctx, b.subscription); err != nil || state == protocol.StateLost {
+	if progress, err = admin.ReadProgress(ctx, b.subscription); err != nil || state == protocol.StateLost {
 		return nil, err
 	}
 	pending := relayset.LogRange{StartLSN: progress.AppliedLSN, EndLSN: progress.AppliedLSN}

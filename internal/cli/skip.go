@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/config"
 )
 
@@ -21,7 +21,7 @@ subscriber, so prefer to repair the conflicting row: the applier then resumes by
 		Example: "  pgfanout dump --lsn 16/B374D848\n  pgfanout skip warehouse_1 --lsn 16/B374D848",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runOnSubscriber(func(ctx context.Context, _ *config.Config, subscription *config.Subscription) error {
-			if err := apply.Skip(ctx, subscription, *target.lsn); err != nil {
+			if err := admin.Skip(ctx, subscription, *target.lsn); err != nil {
 				return err
 			}
 			a.printf("%s skips the transaction at %s; `pgfanout verify %[1]s` lists the rows that differ as a result\n", subscription.Name, target.lsn)

@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/relayset"
@@ -163,7 +163,7 @@ func (u *uninstallation) planSubscriber(ctx context.Context, relays *relayset.Se
 		u.addRemoval(func(ctx context.Context) error { return builtin.DropPlaceholders(ctx, conn) },
 			"the placeholder tables on the subscriber of %s", subscription.Name)
 	}
-	inspected, err := apply.Inspect(ctx, conn, subscription.Name)
+	inspected, err := admin.Inspect(ctx, conn, subscription.Name)
 	if inspected == nil {
 		return err
 	}

@@ -23,7 +23,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -63,7 +63,7 @@ type Result struct {
 
 type adopter struct {
 	Options
-	*apply.Maintenance
+	*admin.Maintenance
 	publisher    *published.Publisher
 	targets      []publication.Table
 	hasSlot      bool
@@ -91,7 +91,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	sqlconn.Close(conn)
-	maintenance, err := apply.StartMaintenance(ctx, options.Subscription)
+	maintenance, err := admin.StartMaintenance(ctx, options.Subscription)
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +152,7 @@ func (a *adopter) resolveTargets(ctx context.Context) (err error) {
 }
 
 func (a *adopter) checkTargets(ctx context.Context, targets []publication.Table) error {
-	reasons, err := apply.CheckTables(ctx, a.Store.Conn, published.ListDescriptors(targets))
+	reasons, err := admin.CheckTables(ctx, a.Store.Conn, published.ListDescriptors(targets))
 	if err != nil {
 		return err
 	}

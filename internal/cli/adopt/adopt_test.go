@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
@@ -13,7 +13,7 @@ import (
 
 // planTestHandover plans the adoption at a position where the XIDs 701 and 702 are prepared on the publisher.
 func planTestHandover(isTwoPhase bool, localXIDs map[pg.XID]pg.XID) (*handover, error) {
-	a := &adopter{Maintenance: &apply.Maintenance{State: &order.State{}}}
+	a := &adopter{Maintenance: &admin.Maintenance{State: &order.State{}}}
 	return a.planHandover(protocol.Adoption{
 		Generation: 3, Encoding: "LATIN1", IsTwoPhase: isTwoPhase, Position: pg.Position{LSN: 30},
 		Unresolved: []protocol.UnresolvedPrepare{{LSN: 10, XID: 701, Time: 1}, {LSN: 20, XID: 702, Time: 2}},

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
@@ -28,7 +28,7 @@ func (a *adopter) refuseEarlyDDL(ctx context.Context, position pg.LSN) error {
 		return err
 	}
 	altered := a.listAlteredTables(targets)
-	reasons, err := apply.CheckTables(ctx, a.Store.Conn, altered)
+	reasons, err := admin.CheckTables(ctx, a.Store.Conn, altered)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (a *adopter) refuseEarlyDDL(ctx context.Context, position pg.LSN) error {
 		return nil
 	}
 	written := slices.DeleteFunc(a.listWrittenTables(ctx, position), func(table *schema.Table) bool { return reasonsAtPosition[table.OID] == "" })
-	reasons, err = apply.CheckTables(ctx, a.Store.Conn, written)
+	reasons, err = admin.CheckTables(ctx, a.Store.Conn, written)
 	for index, reason := range reasons {
 		// The applier follows the DDL that causes any other reason.
 		if reason != nil && reason.Error() == reasonsAtPosition[written[index].OID] {

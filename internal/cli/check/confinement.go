@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/schema"
@@ -44,7 +44,7 @@ func (c *checker) checkSubscriberComparison(ctx context.Context, conn *pgx.Conn,
 }
 
 func (c *checker) checkConfinedFunctions(ctx context.Context, conn *pgx.Conn, tables []*schema.Table) error {
-	warnings, err := apply.ListConfinementWarnings(ctx, conn, tables)
+	warnings, err := admin.ListConfinementWarnings(ctx, conn, tables)
 	for _, warning := range warnings {
 		c.addEncodedFinding(SeverityWarning, warning, "give the table, its partitions and its types the same owner")
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/config"
@@ -58,7 +59,7 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 	if isUsable, err := c.checkStoreOwner(ctx, conn, s); !isUsable {
 		return "", err
 	}
-	if err := apply.CheckDownstreamSlots(ctx, conn, subscription); err != nil {
+	if err := admin.CheckDownstreamSlots(ctx, conn, subscription); err != nil {
 		c.addFinding(SeverityError, err.Error(), "")
 	}
 	c.checkSharedCluster(s)

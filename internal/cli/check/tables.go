@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/provision"
@@ -137,13 +137,13 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 		return err
 	}
 	c.checkLockTable("subscriber", &s.server, max(estimateCopyLockCount(s.targets), createdTableLockCount*len(plan.Tables)))
-	progress, err := apply.ReadProgress(ctx, s.Subscription)
+	progress, err := admin.ReadProgress(ctx, s.Subscription)
 	if err != nil {
 		return err
 	}
 	c.checkMissingTables(ctx, s, plan, progress)
 	existing := slices.DeleteFunc(published.ListDescriptors(targets), func(table *schema.Table) bool { return slices.Contains(plan.Tables, table.Name) })
-	reasons, err := apply.CheckTables(ctx, conn, existing)
+	reasons, err := admin.CheckTables(ctx, conn, existing)
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 	return nil
 }
 
-func (c *checker) checkMissingTables(ctx context.Context, s *subscriber, plan *provision.Plan, progress *apply.Progress) {
+func (c *checker) checkMissingTables(ctx context.Context, s *subscriber, plan *provision.Plan, progress *admin.Progress) {
 	if c.WillCreateTables {
 		return
 	}

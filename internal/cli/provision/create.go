@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
@@ -39,7 +39,7 @@ func CreateTables(ctx context.Context, cfg *config.Config, subscription *config.
 	if err != nil || len(plan.Tables) == 0 {
 		return err
 	}
-	progress, err := apply.ReadProgress(ctx, subscription)
+	progress, err := admin.ReadProgress(ctx, subscription)
 	if err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func CreateTables(ctx context.Context, cfg *config.Config, subscription *config.
 
 // listRenamedTables returns the tables of plan that the subscriber has under another name.
 func listRenamedTables(ctx context.Context, subscriber *pgx.Conn, subscription *config.Subscription, targets []publication.Table, plan *Plan) (renamed []schema.TableName, err error) {
-	subscriberStore, err := apply.FindStore(ctx, subscriber, subscription)
+	subscriberStore, err := admin.FindStore(ctx, subscriber, subscription)
 	if subscriberStore == nil {
 		return nil, err
 	}
@@ -123,5 +123,5 @@ func requestCopies(ctx context.Context, publisher *published.Publisher, subscrip
 	for index, table := range plan.Tables {
 		names[index] = publisher.DecodeName(table)
 	}
-	return apply.RequestCopy(ctx, subscription, names)
+	return admin.RequestCopy(ctx, subscription, names)
 }

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
@@ -68,7 +68,7 @@ func (c *Collector) addSubscriberState(ctx context.Context, subscription *Subscr
 	}
 	ctx, cancel := context.WithTimeout(ctx, subscriberTimeout)
 	defer cancel()
-	progress, err := apply.ReadProgress(ctx, configured)
+	progress, err := admin.ReadProgress(ctx, configured)
 	if failure.HasCode(err, failure.CodePromoted) {
 		subscription.Failure = failure.FromError(err, failure.CodePromoted)
 		subscription.Error = subscription.Failure.Describe(subscription.Name)

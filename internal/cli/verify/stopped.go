@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
@@ -85,7 +85,7 @@ func runFenced(ctx context.Context, options Options, operation backlogOperation)
 		if wasInterrupted {
 			waitForApplier(ctx, options)
 		}
-		maintenance, err := apply.StartMaintenance(ctx, options.Subscription)
+		maintenance, err := admin.StartMaintenance(ctx, options.Subscription)
 		if err != nil {
 			return err
 		}
@@ -93,7 +93,7 @@ func runFenced(ctx context.Context, options Options, operation backlogOperation)
 		if err := maintenance.Store.RequireUnpromoted(ctx); err != nil {
 			return err
 		}
-		if err = maintenance.RequireExactPosition(ctx); errors.Is(err, apply.ErrPendingSkip) {
+		if err = maintenance.RequireExactPosition(ctx); errors.Is(err, admin.ErrPendingSkip) {
 			return outdatedError{err}
 		} else if err != nil {
 			return err
@@ -115,7 +115,7 @@ func waitForApplier(ctx context.Context, options Options) {
 	lsn, _ := published.ReadCurrentLSN(ctx, conn)
 	sqlconn.Close(conn)
 	task.Poll(ctx, applierPollInterval, applierTimeout, func() bool {
-		progress, err := apply.ReadProgress(ctx, options.Subscription)
+		progress, err := admin.ReadProgress(ctx, options.Subscription)
 		return err != nil || progress.AppliedLSN >= lsn
 	})
 }

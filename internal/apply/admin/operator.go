@@ -1,4 +1,4 @@
-package apply
+package admin
 
 import (
 	"cmp"
@@ -115,8 +115,8 @@ func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Prog
 	return progress, err
 }
 
-// explainLoss replaces the error of a promoted subscriber's applier, whose usual remedy would erase the new writes.
-func explainLoss(ctx context.Context, subscription *config.Subscription, cause error) error {
+// ExplainLoss replaces the error of a promoted subscriber's applier, whose usual remedy would erase the new writes.
+func ExplainLoss(ctx context.Context, subscription *config.Subscription, cause error) error {
 	if sessionerror.Classify(cause) != protocol.StateLost {
 		return cause
 	}
