@@ -50,8 +50,8 @@ func (s *session) admitNewSubscriber(ctx context.Context, conn *pgx.Conn) error 
 	if err = s.subscriberTimeline.CheckConnection(ctx, conn); err != nil {
 		return err
 	}
-	s.progress.StartSession(&order.State{}, nil)
-	stream, err := s.awaitAdmission(ctx, newStreamRequest(s.subscription, &order.State{}, order.Request{}, s.progress.GetSessionID()))
+	s.statusTracker.StartSession(&order.State{}, nil)
+	stream, err := s.awaitAdmission(ctx, newStreamRequest(s.subscription, &order.State{}, order.Request{}, s.statusTracker.GetSessionID()))
 	if err != nil {
 		s.hasRelayFailed.Store(true)
 		return err
@@ -63,7 +63,7 @@ func (s *session) admitNewSubscriber(ctx context.Context, conn *pgx.Conn) error 
 // awaitAdmission opens a stream of the current relay, as a step of the startupWatcher.
 func (a *applier) awaitAdmission(ctx context.Context, request protocol.StreamRequest) (*protocol.Stream, error) {
 	client := a.relay.GetClient()
-	a.progress.Startup.EnterStep(a.logger, fmt.Sprintf("relay %s to admit its request; check the log and the disk of that relay", client.GetRelayName()))
-	defer a.progress.Startup.EnterStep(a.logger, status.StepRecovery)
+	a.statusTracker.Startup.EnterStep(a.logger, fmt.Sprintf("relay %s to admit its request; check the log and the disk of that relay", client.GetRelayName()))
+	defer a.statusTracker.Startup.EnterStep(a.logger, status.StepRecovery)
 	return client.OpenStream(ctx, request)
 }

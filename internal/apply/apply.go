@@ -46,7 +46,7 @@ import (
 
 const (
 	// ExtraConnectionCount is the number of connections that an applier opens besides its writers:
-	// those of the session, monitor, follower, monitor.IndexBuilder and direct.StagingLoader, and of the lock, stall and promotion watchers.
+	// those of the session, monitor, metadataPoller, monitor.IndexBuilder and direct.StagingLoader, and of the lock, stall and promotion watchers.
 	ExtraConnectionCount = 8
 
 	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot
@@ -56,11 +56,11 @@ const (
 
 // applier holds what outlasts a session.
 type applier struct {
-	config       *config.Config
-	subscription *config.Subscription
-	logger       *slog.Logger
-	progress     *status.Tracker
-	relay        *status.RelayClient
+	config        *config.Config
+	subscription  *config.Subscription
+	logger        *slog.Logger
+	statusTracker *status.Tracker
+	relay         *status.RelayClient
 	// initialSubscription is subscription before any reloadSubscription.
 	initialSubscription *config.Subscription
 
@@ -97,17 +97,17 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		return err
 	}
 	a := &applier{
-		config: cfg, subscription: subscription, initialSubscription: subscription, logger: logger, progress: status.NewTracker(name),
+		config: cfg, subscription: subscription, initialSubscription: subscription, logger: logger, statusTracker: status.NewTracker(name),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))), claimedEpochs: make(chan store.Epoch, 1),
 	}
-	a.lockTimeouts.GetAppliedLSN = a.progress.GetAppliedLSN
+	a.lockTimeouts.GetAppliedLSN = a.statusTracker.GetAppliedLSN
 	a.subscriberTimeline = failover.Timeline{Config: cfg, Subscription: subscription}
-	a.relay = &status.RelayClient{Status: a.progress, PreviewXIDs: make(chan []pg.XID)}
-	a.catalogLocks.HasPrepared = a.progress.HasPrepared
-	a.files.Progress = a.progress
+	a.relay = &status.RelayClient{Status: a.statusTracker, PreviewXIDs: make(chan []pg.XID)}
+	a.catalogLocks.HasPrepared = a.statusTracker.HasPrepared
+	a.files.StatusTracker = a.statusTracker
 	a.files.Relay = a.relay
 	a.files.Logger = a.logger
-	if err := status.RegisterMetrics(registry, a.progress); err != nil {
+	if err := status.RegisterMetrics(registry, a.statusTracker); err != nil {
 		return err
 	}
 	if err := a.connectRelay(); err != nil {
@@ -141,12 +141,12 @@ func (a *applier) runSessions(ctx context.Context) error {
 		}
 		if replay, needsReplay := errors.AsType[*sessionerror.Replay](err); needsReplay {
 			a.logger.Info("a batch failed; replaying its transactions one by one", "end_lsn", replay.EndLSN, "cause", sessionerror.DescribeCause(replay.Cause))
-			a.progress.ReplayCount.Add(1)
+			a.statusTracker.ReplayCount.Add(1)
 			a.replays.RecordFailure(replay, time.Now())
 			continue
 		}
 		if restart, isRestart := errors.AsType[*order.Restart](err); isRestart {
-			if err = restarts.recordRestart(restart, a.progress.GetAppliedLSN(), a.wasIdle, time.Now()); err == nil {
+			if err = restarts.recordRestart(restart, a.statusTracker.GetAppliedLSN(), a.wasIdle, time.Now()); err == nil {
 				a.logger.Info("the session restarts", "cause", restart.Cause)
 				continue
 			}
@@ -166,14 +166,14 @@ func (a *applier) runSessions(ctx context.Context) error {
 			untriedRelayCount = 0
 		case sessionerror.Classify(err) != protocol.StateDisconnected:
 			untriedRelayCount = len(a.config.Relays) - 1
-		case untriedRelayCount > 0 && !a.progress.GetSessionOutcome().HadStream:
+		case untriedRelayCount > 0 && !a.statusTracker.GetSessionOutcome().HadStream:
 			untriedRelayCount--
 			continue
 		}
 		current := a.recordFailure(admin.ExplainLoss(ctx, a.subscription, err), start, &retries)
 		if current.State != protocol.StateLost {
 			loss = lossTimer{}
-		} else if loss.recordLoss(a.progress.GetReport().Generation, time.Now()) > lostTimeout {
+		} else if loss.recordLoss(a.statusTracker.GetReport().Generation, time.Now()) > lostTimeout {
 			return fmt.Errorf("%w: %s", sessionerror.ErrLost, current.Text)
 		}
 		if task.Sleep(ctx, retries.getDelay()) != nil {
@@ -198,17 +198,17 @@ func (l *lossTimer) recordLoss(generation protocol.Generation, now time.Time) ti
 
 // recordFailure reports and logs the error of the session that began at StartTime.
 func (a *applier) recordFailure(err error, startTime time.Time, retries *retryPolicy) *sessionerror.Reported {
-	outcome := a.progress.GetSessionOutcome()
+	outcome := a.statusTracker.GetSessionOutcome()
 	outcome.State = sessionerror.Classify(err)
 	outcome.Text = sessionerror.GetRootCause(err).Error()
-	outcome.IsSourceUnavailable = a.progress.IsCopying() && protocol.HasCode(err, protocol.CodeUnavailable)
+	outcome.IsSourceUnavailable = a.statusTracker.IsCopying() && protocol.HasCode(err, protocol.CodeUnavailable)
 	outcome.StartTime = startTime
 	outcome.EndTime = time.Now()
 	retries.recordFailure(outcome)
 	if retries.isLooping() {
 		err = failure.New(failure.CodeRepeatedError, "every attempt fails with the same error: %v", sessionerror.GetRootCause(err))
 	}
-	current, isNew := a.progress.SetError(err, retries.getRecurrenceDeadline())
+	current, isNew := a.statusTracker.SetError(err, retries.getRecurrenceDeadline())
 	if isNew {
 		level := slog.LevelError
 		if current.State == protocol.StateDisconnected {

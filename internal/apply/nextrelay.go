@@ -19,7 +19,7 @@ const nextRelayTimeout = 500 * time.Millisecond
 // during a copy, whose interruption costs more than waiting.
 func (a *applier) isNextRelayAhead(ctx context.Context) bool {
 	relays := a.config.Relays
-	if len(relays) < 2 || a.progress.IsCopying() {
+	if len(relays) < 2 || a.statusTracker.IsCopying() {
 		return false
 	}
 	identity := credential.Identity{Role: credential.RoleSubscription, Name: a.subscription.Name}
@@ -31,8 +31,8 @@ func (a *applier) isNextRelayAhead(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, nextRelayTimeout)
 	defer cancel()
 	status, err := client.GetStatus(ctx)
-	applied, _ := a.progress.GetApplied()
-	return err == nil && status.Relay.Epoch >= a.progress.GetFollowedEpoch().Epoch && status.Relay.FloorLSN <= applied.Lsn && applied.Lsn < status.Relay.EndLSN
+	applied, _ := a.statusTracker.GetApplied()
+	return err == nil && status.Relay.Epoch >= a.statusTracker.GetFollowedEpoch().Epoch && status.Relay.FloorLSN <= applied.Lsn && applied.Lsn < status.Relay.EndLSN
 }
 
 func (a *applier) connectRelay() error {
@@ -66,11 +66,11 @@ func (s *session) continueStream(cause error) (*protocol.Stream, error) {
 	if !isPossible || state.Position.LSN == s.streamStartLSN || s.attempt.Phase == direct.CopySwitching || sessionerror.Classify(cause) != protocol.StateDisconnected {
 		return nil, cause
 	}
-	s.progress.RenewSessionID()
+	s.statusTracker.RenewSessionID()
 	s.switchRelay()
 	s.streamStartLSN = state.Position.LSN
-	defer s.progress.Startup.FinishSteps()
-	stream, err := s.requestStream(newStreamRequest(s.subscription, state, prepares, s.progress.GetSessionID()))
+	defer s.statusTracker.Startup.FinishSteps()
+	stream, err := s.requestStream(newStreamRequest(s.subscription, state, prepares, s.statusTracker.GetSessionID()))
 	if err != nil && !protocol.HasCode(err, protocol.CodeRewind) {
 		return nil, err
 	}

@@ -89,13 +89,13 @@ func TestStaleTIDHintsFindNoOtherRow(t *testing.T) {
 	const updateSQL = "UPDATE dock SET count = count + 1 WHERE id = 1"
 	blockPruning(t, top, updateSQL)
 	waitForStatement(t, top, updateSQL, "currtid2")
-	for _, refillSQL := range []string{
+	for _, tableRewriteSQL := range []string{
 		"INSERT INTO dock VALUES (1, 0)",                                // the hint is beyond the end of the table
 		"INSERT INTO dock SELECT g, 0 FROM generate_series(1, 20000) g", // the hint is the TID of another row
 	} {
 		top.RequireConverged(t)
 		subscriber.MustExec(t, "DO $$ BEGIN FOR i IN 1..2000 LOOP UPDATE dock SET count = count WHERE id = 1; END LOOP; END $$")
-		for _, sql := range []string{updateSQL, updateSQL, "TRUNCATE dock; " + refillSQL, updateSQL, updateSQL} {
+		for _, sql := range []string{updateSQL, updateSQL, "TRUNCATE dock; " + tableRewriteSQL, updateSQL, updateSQL} {
 			top.Publisher.MustExec(t, sql)
 			top.RequireConverged(t)
 		}

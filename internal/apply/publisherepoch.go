@@ -8,7 +8,7 @@ import (
 
 // requestStream opens a stream of the current relay, and stores its epoch. The control connection must be idle.
 func (s *session) requestStream(request protocol.StreamRequest) (*protocol.Stream, error) {
-	request.FollowedEpoch = s.progress.GetFollowedEpoch()
+	request.FollowedEpoch = s.statusTracker.GetFollowedEpoch()
 	stream, err := s.awaitAdmission(s.group.Ctx, request)
 	if err != nil || stream.Info.FollowedEpoch == request.FollowedEpoch {
 		return stream, err
@@ -17,7 +17,7 @@ func (s *session) requestStream(request protocol.StreamRequest) (*protocol.Strea
 		return s.control.Store.RecordFollowedEpoch(ctx, stream.Info.FollowedEpoch)
 	})
 	if err == nil {
-		s.progress.SetFollowedEpoch(stream.Info.FollowedEpoch)
+		s.statusTracker.SetFollowedEpoch(stream.Info.FollowedEpoch)
 	}
 	return stream, err
 }

@@ -29,7 +29,7 @@ func (a *applier) recoverState(ctx context.Context, control *connection.Control)
 	if err := a.subscriberTimeline.CheckConnection(ctx, subscriberStore.Conn); err != nil {
 		return nil, err
 	}
-	a.progress.SetHasSeveralHosts(a.subscriberTimeline.Latest.Timeline != 0)
+	a.statusTracker.SetHasSeveralHosts(a.subscriberTimeline.Latest.Timeline != 0)
 	if err := a.fenceEarlierSessions(ctx, subscriberStore); err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (a *applier) readState(ctx context.Context, control *connection.Control) (*
 	sequencer, err := order.Recover(ctx, order.Options{
 		Store: subscriberStore, RunWithTimeout: control.RunWithTimeout, Memory: &a.memory, CrashState: crashState,
 		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.Replayed, IsCoalescing: a.subscription.IsCoalescing(),
-		OnAdoptedEnd: a.progress.RemoveAdopted,
+		OnAdoptedEnd: a.statusTracker.RemoveAdopted,
 		OnRollback: func(count int) {
 			a.logger.Warn("rolling back prepared transactions whose locks are needed; they are prepared again, unless a copy has their outcome", "count", count)
 		},
@@ -99,8 +99,8 @@ func (a *applier) readState(ctx context.Context, control *connection.Control) (*
 		return nil, err
 	}
 	state := sequencer.GetState()
-	a.progress.StartSession(state.Clone(), sequencer.ListAdopted())
-	a.progress.FinishHostCheck()
+	a.statusTracker.StartSession(state.Clone(), sequencer.ListAdopted())
+	a.statusTracker.FinishHostCheck()
 	recovered := &recoveredState{sequencer: sequencer, state: state}
 	if recovered.tablePositions, err = control.LoadTablePositions(ctx, sequencer); err != nil {
 		return nil, err
@@ -119,7 +119,7 @@ func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *sto
 			return err
 		}
 		a.epoch = epoch
-		a.progress.SetEpoch(epoch)
+		a.statusTracker.SetEpoch(epoch)
 	}
 	if err := subscriberStore.StartSession(ctx, a.epoch); err != nil {
 		return err

@@ -26,18 +26,18 @@ type relayWatcher struct {
 	config           *config.Config
 	subscriptionName string
 	client           *protocol.Client // of the stream's relay
-	progress         *status.Tracker
+	statusTracker    *status.Tracker
 }
 
 func (a *applier) newRelayWatcher() relayWatcher {
-	return relayWatcher{config: a.config, subscriptionName: a.subscription.Name, client: a.relay.GetClient(), progress: a.progress}
+	return relayWatcher{config: a.config, subscriptionName: a.subscription.Name, client: a.relay.GetClient(), statusTracker: a.statusTracker}
 }
 
 // waitForLeadingRelay returns the name of a relay that should replace that of the stream, or "" when ctx is done.
 // It compares none during a copy, whose interruption costs more than waiting.
 func (w relayWatcher) waitForLeadingRelay(ctx context.Context) string {
 	for leadCount := 0; task.Sleep(ctx, relayCheckInterval) == nil; {
-		if w.progress.IsCopying() {
+		if w.statusTracker.IsCopying() {
 			leadCount = 0
 		} else if name := w.findLeadingRelay(ctx); name == "" {
 			leadCount = 0

@@ -19,7 +19,7 @@ import (
 func (a *application) newResyncCommand() *cobra.Command {
 	var tables []string
 	var isForced bool
-	var consents store.Consents
+	var consents store.Confirmations
 	command := &cobra.Command{
 		Use:   "resync NAME",
 		Short: "Copy a subscription, or some of its tables, again",
@@ -55,7 +55,7 @@ pgfanout wait awaits it.`,
 	return command
 }
 
-func resyncSubscription(ctx context.Context, output console, cfg *config.Config, subscription *config.Subscription, isForced bool, consents store.Consents) error {
+func resyncSubscription(ctx context.Context, output console, cfg *config.Config, subscription *config.Subscription, isForced bool, consents store.Confirmations) error {
 	relays, err := relayset.New(cfg, selectIdentity(cfg, []string{subscription.Name}))
 	if err != nil {
 		return err
@@ -78,7 +78,7 @@ func resyncSubscription(ctx context.Context, output console, cfg *config.Config,
 		err = released.Store.ClearPromoted(ctx)
 	}
 	if err == nil {
-		err = released.Store.SetConsents(ctx, consents)
+		err = released.Store.SetConfirmations(ctx, consents)
 	}
 	if err == nil {
 		err = released.ClearState(ctx, false)

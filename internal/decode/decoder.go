@@ -190,7 +190,7 @@ func (d *Decoder) Decode(batch *wal.Batch) error {
 		if err := d.decodeRecord(record); err != nil {
 			return d.recordFailure(fmt.Errorf("decode the WAL record at %s: %w", record.LSN, err))
 		}
-		if d.transactions.reservation.IsHeld() {
+		if d.transactions.reservation.IsPaused() {
 			d.encoder.releaseRowMemory()
 		}
 	}

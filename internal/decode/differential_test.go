@@ -203,7 +203,7 @@ func TestTransactionsInBootstrapSnapshotAreOmitted(t *testing.T) {
 	r.requireNothingHeld()
 }
 
-func TestFillAndSchemaMessages(t *testing.T) {
+func TestAddedColumnValueAndSchemaMessages(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, pgserver.Options{}, itemsTable+"\nCREATE TABLE other (id text)")
 	f.runScript(`

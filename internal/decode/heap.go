@@ -228,8 +228,8 @@ func (h *heapDecoder) decodeTruncate(t *transaction, record *wal.Record) error {
 	return h.rowFiles.bufferMessage(t, record.XID, entry.AppendTruncate(nil, truncate))
 }
 
-// bufferSchemaEffects buffers a Fill message for each column that t added since the last call, and
-// a Refill message for each rewrite that it started.
+// bufferSchemaEffects buffers a AddedColumnValue message for each column that t added since the last call, and
+// a TableRewrite message for each rewrite that it started.
 func (h *heapDecoder) bufferSchemaEffects(t *transaction, xid pg.XID) error {
 	for _, added := range h.mirror.TakeAddedColumns(t.xid, xid) {
 		isPublished, isRetained := h.addTable(t, added.Table)
@@ -237,7 +237,7 @@ func (h *heapDecoder) bufferSchemaEffects(t *transaction, xid pg.XID) error {
 			continue
 		}
 		value, err := appendMissing(nil, added.AbsentValue, h.getRowSizeLimit(isPublished))
-		message := entry.AppendFill(nil, entry.Fill{Table: added.Table.ID, ColumnIndex: uint16(added.ColumnIndex), Value: value})
+		message := entry.AppendAddedColumnValue(nil, entry.AddedColumnValue{Table: added.Table.ID, ColumnIndex: uint16(added.ColumnIndex), Value: value})
 		switch {
 		case !isPublished && errors.Is(err, datum.ErrTooLarge):
 			t.unpublished.discardTable(added.Table.OID)
@@ -251,9 +251,9 @@ func (h *heapDecoder) bufferSchemaEffects(t *transaction, xid pg.XID) error {
 			return err
 		}
 	}
-	for _, refill := range h.mirror.TakeRefills(t.xid, xid) {
-		t.addChangedTable(refill.Table)
-		if err := h.rowFiles.bufferMessage(t, xid, entry.AppendRefill(nil, refill)); err != nil {
+	for _, tableRewrite := range h.mirror.TakeTableRewrites(t.xid, xid) {
+		t.addChangedTable(tableRewrite.Table)
+		if err := h.rowFiles.bufferMessage(t, xid, entry.AppendTableRewrite(nil, tableRewrite)); err != nil {
 			return err
 		}
 	}

@@ -96,6 +96,6 @@ func (d *Decoder) commitRestoredPrepare(t *transaction, header *entry.Header) er
 	if change == nil {
 		return nil
 	}
-	change.Refills = nil
+	change.TableRewrites = nil
 	return cmp.Or(d.output.beginEntry(header, nil, change), d.output.endEntry())
 }

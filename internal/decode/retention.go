@@ -55,7 +55,7 @@ func (w *entryWriter) markDiscardedTables(t *transaction, change *schema.Change)
 			change = &schema.Change{Publications: w.mirror.GetPublications()}
 		}
 		change.Created = slices.DeleteFunc(change.Created, func(created pg.OID) bool { return created == oid })
-		change.Refills = slices.DeleteFunc(change.Refills, func(refill schema.Refill) bool { return refill.Table == oid })
+		change.TableRewrites = slices.DeleteFunc(change.TableRewrites, func(tableRewrite schema.TableRewrite) bool { return tableRewrite.Table == oid })
 		change.Discarded = append(change.Discarded, oid)
 		if !slices.Contains(change.Rewritten, oid) {
 			change.Rewritten = append(change.Rewritten, oid)

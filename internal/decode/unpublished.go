@@ -78,7 +78,7 @@ func (o *omitter) omitMessage(message entry.Message) bool {
 	if len(o.selected) == 0 || !o.isUnpublished(message) {
 		return false
 	}
-	if kind := message.GetKind(); !o.keepsNextChange || kind == entry.MessageFill || kind == entry.MessageFailure {
+	if kind := message.GetKind(); !o.keepsNextChange || kind == entry.MessageAddedColumnValue || kind == entry.MessageFailure {
 		return true
 	}
 	o.keepsNextChange = false

@@ -57,12 +57,12 @@ func (d *Decoder) extendVersion1Range(t *transaction, header *entry.Header) {
 	}
 }
 
-// adaptToVersion1Prepare makes subscribers copy the tables that t created or refilled if version 1 may have sent
+// adaptToVersion1Prepare makes subscribers copy the tables that t created or rewritten if version 1 may have sent
 // its Prepare entry. That has no PreparedSchema message, so streams omitted the rows of those tables.
 func (d *Decoder) adaptToVersion1Prepare(t *transaction, change *schema.Change) {
 	if change != nil && t.prepareLSN < d.version1EndLSN {
 		change.Created = nil
-		change.Refills = nil
+		change.TableRewrites = nil
 	}
 }
 

@@ -48,11 +48,11 @@ type TablePosition struct {
 	OID pg.OID `json:"oid"` // on the publisher
 	// CopyLSN is the position of the table's last copy, or 0. An earlier entry has the actions that were published there.
 	CopyLSN pg.LSN `json:"copy_lsn,omitzero"`
-	// DepartureLSN is the last position at which the slice had the table, or 0. An earlier entry keeps its rows of the table.
-	DepartureLSN pg.LSN `json:"departure_lsn,omitzero"`
-	// StoredLSN is the last position at which the subscriber had the table's whole slice, if it awaited a copy at DepartureLSN, or 0.
+	// SliceRemovalLSN is the last position at which the slice had the table, or 0. An earlier entry keeps its rows of the table.
+	SliceRemovalLSN pg.LSN `json:"departure_lsn,omitzero"`
+	// StoredLSN is the last position at which the subscriber had the table's whole slice, if it awaited a copy at SliceRemovalLSN, or 0.
 	StoredLSN pg.LSN `json:"stored_lsn,omitzero"`
-	// RetiredName is the present name of the subscriber's table, if DepartureLSN is set.
+	// RetiredName is the present name of the subscriber's table, if SliceRemovalLSN is set.
 	RetiredName TableName `json:"retired_name,omitzero"`
 	// IsParent reports that tables of the slice are below that table. It then takes only the rows of RetiredLeaves, the publisher's
 	// OIDs of its retired partitions.

@@ -149,8 +149,8 @@ func (f *Filter) recordCanceledCopy(predecessor, target *Table) {
 // changesRowsByCopy reports whether the open entry's change adds, alters or removes rows of a target for which it has no message.
 func (f *Filter) changesRowsByCopy(previous, target *Table, change *schema.Change) bool {
 	hasUnknownRows := slices.ContainsFunc(listExistingOIDs(target, change), func(oid pg.OID) bool {
-		_, isRefilled := findRefill(change, oid)
-		return previous.members[oid].Table == nil || slices.Contains(change.Rewritten, oid) && !isRefilled
+		_, isRewritten := findTableRewrite(change, oid)
+		return previous.members[oid].Table == nil || slices.Contains(change.Rewritten, oid) && !isRewritten
 	})
 	return hasUnknownRows || hasReattachedPartition(target, change) || !f.KeepsPartitions && !f.losesLastPartition(previous, target) &&
 		slices.ContainsFunc(f.listRemovedPartitions(previous, target), isUnboundedRemoval)

@@ -219,7 +219,7 @@ func haveSamePartitions(previous, target *Table) bool {
 	})
 }
 
-// removeAddedColumns returns the target's descriptor without the columns for which a Fill message will follow.
+// removeAddedColumns returns the target's descriptor without the columns for which a AddedColumnValue message will follow.
 func removeAddedColumns(previous, target *Table) *schema.Table {
 	columns := slices.DeleteFunc(slices.Clone(target.Table.Columns), func(column schema.Column) bool {
 		return column.Generated == 0 && previous.relation.FindColumnByNumber(column.Number) < 0

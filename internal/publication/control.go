@@ -18,12 +18,12 @@ func (f *Filter) processControl(dst []byte, message entry.Message) ([]byte, erro
 		return f.processSchema(dst, message)
 	case entry.MessagePreparedSchema:
 		return f.processPreparedSchema(dst, message)
-	case entry.MessageRefill:
-		return dst, f.processRefill(message)
+	case entry.MessageTableRewrite:
+		return dst, f.processTableRewrite(message)
 	case entry.MessageTruncate:
 		return f.processTruncate(dst, message)
-	case entry.MessageFill:
-		return f.processFill(dst, message)
+	case entry.MessageAddedColumnValue:
+		return f.processAddedColumnValue(dst, message)
 	case entry.MessageCopyRequired:
 		return f.processCopyRequired(dst, message)
 	case entry.MessageFailure:
@@ -40,7 +40,7 @@ func (f *Filter) processControl(dst []byte, message entry.Message) ([]byte, erro
 // requireCopy excludes the target until it is copied. A copy is not safe if the subscriber's table
 // may hold rows that the publisher no longer has; then the operator decides.
 func (f *Filter) requireCopy(dst []byte, target *Table, reason string, isSafe bool) []byte {
-	return f.requireCopyInMode(dst, target, reason, isSafe, entry.CopyModeHold)
+	return f.requireCopyInMode(dst, target, reason, isSafe, entry.CopyModePause)
 }
 
 func (f *Filter) requireCopyInMode(dst []byte, target *Table, reason string, isSafe bool, mode entry.CopyMode) []byte {
@@ -68,7 +68,7 @@ func (f *Filter) requireCopyInMode(dst []byte, target *Table, reason string, isS
 
 // appendHold holds the stream until the pending copies commit. name is that of one of them, or the zero value.
 func (f *Filter) appendHold(dst []byte, name schema.TableName, reason string) []byte {
-	return entry.AppendCopyRequired(f.startEntry(dst), entry.CopyRequired{Table: name, Reason: reason, Mode: entry.CopyModeHold})
+	return entry.AppendCopyRequired(f.startEntry(dst), entry.CopyRequired{Table: name, Reason: reason, Mode: entry.CopyModePause})
 }
 
 // processCopyRequired excludes the target of a table that a prepared transaction has rewritten. A target
@@ -101,7 +101,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 		switch {
 		case err != nil:
 			return dst, err
-		case errors.Is(r.insert.err, errAwaitsRefill):
+		case errors.Is(r.insert.err, errAwaitsTableRewrite):
 			f.details.omittedChanges[r.input.OID].hasRemovedRows = true
 		case r.target == nil && r.insert.err != nil:
 			dst = f.failChange(dst, r, r.insert.err)
@@ -142,7 +142,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 }
 
 func (f *Filter) canRemoveByBound(target *Table) bool {
-	return (!f.isFixed || f.TracksRows) && !f.isAwaitingCopy(target) && !f.lacksRefilledRows(target)
+	return (!f.isFixed || f.TracksRows) && !f.isAwaitingCopy(target) && !f.lacksRewrittenRows(target)
 }
 
 func (f *Filter) appendPartialTruncate(dst []byte, target *Table, sourceOIDs []pg.OID) []byte {

@@ -27,8 +27,8 @@ func findCopyReason(previous, target *Table, change *schema.Change) string {
 	case hasReattachedPartition(target, change):
 		return "a partition was detached and attached again"
 	case slices.ContainsFunc(change.Rewritten, func(oid pg.OID) bool {
-		_, isRefilled := findRefill(change, oid)
-		return slices.Contains(existingOIDs, oid) && (!isRefilled || !target.IsFullyPublished)
+		_, isRewritten := findTableRewrite(change, oid)
+		return slices.Contains(existingOIDs, oid) && (!isRewritten || !target.IsFullyPublished)
 	}):
 		return "a schema change modified its values, or a large transaction wrote rows before it was published"
 	case previous.findNonHeapSource() != nil:
@@ -65,7 +65,7 @@ func (t *Table) GetSourceOIDs() []pg.OID {
 }
 
 // haveColumnsChanged reports whether the published columns differ by more than DROP COLUMN, RENAME
-// COLUMN, and ADD COLUMN without a column list, which has a Fill message.
+// COLUMN, and ADD COLUMN without a column list, which has a AddedColumnValue message.
 func haveColumnsChanged(previous, target *Table) bool {
 	return slices.ContainsFunc(target.relation.Columns, func(column schema.Column) bool {
 		isPublished := target.Table.FindColumnByNumber(column.Number) >= 0

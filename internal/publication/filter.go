@@ -104,21 +104,21 @@ type entryDetails struct {
 	previousState     *schema.State
 	previousStableLSN pg.LSN
 	changedTables     entry.ChangedTables // of a verdict
-	// awaitedRefills holds the refill before which the changes of a source are omitted.
-	awaitedRefills map[pg.OID]schema.Refill
-	omittedChanges map[pg.OID]*omittedChanges // for each source in awaitedRefills
+	// awaitedTableRewrites holds the table rewrite before which the changes of a source are omitted.
+	awaitedTableRewrites map[pg.OID]schema.TableRewrite
+	omittedChanges       map[pg.OID]*omittedChanges // for each source in awaitedTableRewrites
 	// committedState and committedSlice are restored at the end of a Prepare entry that changes the schema.
 	committedState *schema.State
 	committedSlice *slice
 	fills          map[fillKey]string // the values already sent
-	awaitedFills   map[fillKey]bool   // the columns that the subscriber adds only at their Fill message
+	awaitedFills   map[fillKey]bool   // the columns that the subscriber adds only at their AddedColumnValue message
 	// outdatedRoot keeps a row whose DELETE was rejected, which may be the first half of a move between partitions.
 	outdatedRoot pg.OID
 	// deferredTargets has the results of orderCreatedRows.
-	deferredTargets map[pg.OID]bool
-	keptSources     map[pg.OID]*keptSource
-	refilledTargets []*Table // until appendRefillEnd
-	hasOwnRoutes    bool     // by restorePreparedRoute
+	deferredTargets  map[pg.OID]bool
+	keptSources      map[pg.OID]*keptSource
+	rewrittenTargets []*Table // until appendTableRewriteEnd
+	hasOwnRoutes     bool     // by restorePreparedRoute
 }
 
 // NewFilter returns a filter that starts at an entry boundary where state is in force. It omits the
@@ -258,7 +258,7 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		return &route{id: table.ID, input: table} // a detached table takes those rows from its former root
 	}
 	member, isPublished := f.slice.findMember(table.OID)
-	_, isAwaited := f.details.awaitedRefills[table.OID]
+	_, isAwaited := f.details.awaitedTableRewrites[table.OID]
 	if isPublished && !f.excluded[member.target.Table.Name] && !isAwaited {
 		member = f.getMemberInForce(member)
 		r := member.target.newRoute(member.source, table, false)
@@ -268,15 +268,15 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		if f.TracksRows {
 			r.ignoreColumnError()
 		}
-		if f.lacksRefilledRows(member.target) {
-			r.update.err = errInterleavedRefill
-			r.delete.err = errInterleavedRefill
+		if f.lacksRewrittenRows(member.target) {
+			r.update.err = errInterleavedTableRewrite
+			r.delete.err = errInterleavedTableRewrite
 		}
 		if f.details.change != nil && member.target.IsPartitioned && slices.Contains(f.details.change.Created, table.OID) {
 			f.restrictCreatedSource(r)
 		}
-		if r.insert.err == nil && f.endsRefill(r) {
-			r.insert.err = errEndsRefill
+		if r.insert.err == nil && f.endsTableRewrite(r) {
+			r.insert.err = errEndsTableRewrite
 		}
 		return r
 	}
@@ -294,7 +294,7 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 	}
 	if isPublished && isAwaited && f.isRowReplacementAnnounced(member.target, table.OID) {
 		r.values = make([]entry.Value, len(table.Columns))
-		r.insert = rule{isPublished: true, err: errAwaitsRefill}
+		r.insert = rule{isPublished: true, err: errAwaitsTableRewrite}
 		r.update = r.insert
 		r.delete = r.insert
 	}
@@ -326,7 +326,7 @@ func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
 	if f.hasDroppedKey(r) {
 		return f.requireCopy(dst, r.target, "a transaction changed rows by a key whose column it then dropped", true)
 	}
-	if errors.Is(cause, errInterleavedRefill) {
+	if errors.Is(cause, errInterleavedTableRewrite) {
 		return f.requireCopy(dst, r.target, cause.Error(), true)
 	}
 	if f.details.hasFailed && !f.TracksRows {

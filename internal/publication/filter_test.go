@@ -111,7 +111,7 @@ func describeChange(change schema.TableChange) string {
 		}
 		return describeTable(version.Table)
 	}
-	if change.EndsRefill {
+	if change.EndsTableRewrite {
 		return "end_refill " + change.After.Table.Name.Name
 	}
 	line := "change " + describeVersion(change.Before) + " to " + describeVersion(change.After) + []string{"", " created", " detached", " copied"}[change.Rows]

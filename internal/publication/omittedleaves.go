@@ -58,21 +58,21 @@ func (f *Filter) addFormerRoots(r *route) (*route, error) {
 	}
 	parts := []*route{r}
 	for _, ancestor := range listAncestors(f.state, relation)[1:] {
-		root, departure, err := f.findDepartedTarget(ancestor.Table.OID)
+		root, sliceRemoval, err := f.findDepartedTarget(ancestor.Table.OID)
 		if err != nil {
 			return nil, err
 		}
 		source, isSource := root.findSource(r.input.OID)
-		if !isSource || departure.HasLayout && slices.Contains(departure.AttachedTables, r.target.Table.OID) ||
-			!departure.HasLayout && !f.needsLeafChanges(root, r.input.OID) {
+		if !isSource || sliceRemoval.HasLayout && slices.Contains(sliceRemoval.AttachedTables, r.target.Table.OID) ||
+			!sliceRemoval.HasLayout && !f.needsLeafChanges(root, r.input.OID) {
 			continue
 		}
 		part, err := f.restorePreparedActions(root.newRoute(source, r.input, false), *root.state)
 		if err != nil {
 			return nil, err
 		}
-		if departure.HasLayout && len(departure.AttachedTables) > 0 {
-			if f.isRequested[departure.Name] {
+		if sliceRemoval.HasLayout && len(sliceRemoval.AttachedTables) > 0 {
+			if f.isRequested[sliceRemoval.Name] {
 				continue
 			}
 			part.rejectChanges(part.wrapError(errSeparateLeaf))

@@ -39,9 +39,9 @@ func (f *Filter) visitEntry(visit func(message entry.Message, table *schema.Tabl
 				tables[table.ID] = table
 			}
 			return err
-		case entry.MessageRefill:
-			refill, err := entry.ParseRefill(message)
-			return errors.Join(err, visit(message, &schema.Table{OID: refill.Table}))
+		case entry.MessageTableRewrite:
+			tableRewrite, err := entry.ParseTableRewrite(message)
+			return errors.Join(err, visit(message, &schema.Table{OID: tableRewrite.Table}))
 		case entry.MessageFailure:
 			failed, err := entry.ParseFailure(message)
 			return errors.Join(err, visit(message, &schema.Table{OID: failed.Table}))
@@ -130,7 +130,7 @@ func (f *Filter) orderCreatedRows(dst []byte, targetOID pg.OID) ([]byte, error) 
 	if f.details.deferredTargets == nil {
 		f.details.deferredTargets = map[pg.OID]bool{}
 	}
-	canDefer = canDefer && !slices.ContainsFunc(f.details.change.Refills, func(refill schema.Refill) bool { return split.isDestination(refill.Table) })
+	canDefer = canDefer && !slices.ContainsFunc(f.details.change.TableRewrites, func(tableRewrite schema.TableRewrite) bool { return split.isDestination(tableRewrite.Table) })
 	f.details.deferredTargets[targetOID] = split.isFound && canDefer
 	f.discardRoutes()
 	if split.isFound && !canDefer {

@@ -64,18 +64,18 @@ func (d *changeDescriber) chooseCopyMode(previous, target *Table, change *schema
 	isRewritten := slices.ContainsFunc(target.Sources, func(source Source) bool { return slices.Contains(change.Rewritten, source.Table.OID) })
 	switch {
 	case d.findWideningConflict(previous, target, change) != "":
-		return entry.CopyModeHold
+		return entry.CopyModePause
 	case previous == nil && (isRewritten || d.isVisibleBeforeCopy(target, change)):
-		return entry.CopyModeHold
+		return entry.CopyModePause
 	case previous == nil:
 		return entry.CopyModeOmit
 	case hasReattachedPartition(target, change):
-		return entry.CopyModeHold
+		return entry.CopyModePause
 	case previous.IsFullyPublished && !isRewritten && isWidened(previous, target):
 		d.earlierTargets[target.Table.Name] = previous
 		return entry.CopyModeWiden
 	default:
-		return entry.CopyModeHold
+		return entry.CopyModePause
 	}
 }
 

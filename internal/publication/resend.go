@@ -10,24 +10,24 @@ import (
 type DeliveryHistory interface {
 	// ReadDeliveredState returns a state with the publications under which it has last received an entry's rows of a target.
 	ReadDeliveredState(prepareLSN pg.LSN, target pg.OID) (*schema.State, error)
-	// ReadDeparture returns the zero value unless a target has left the slice since an entry.
-	ReadDeparture(prepareLSN pg.LSN, target pg.OID) (Departure, error)
+	// ReadSliceRemoval returns the zero value unless a target has left the slice since an entry.
+	ReadSliceRemoval(prepareLSN pg.LSN, target pg.OID) (SliceRemoval, error)
 	// VisitTableVersions visits the states between two LSNs in which a table gets a new descriptor, but none after the filter's position.
 	VisitTableVersions(table pg.OID, startLSN, endLSN pg.LSN, visit func(*schema.State)) error
 }
 
 // resendState is what a filter needs to deliver a prepared transaction by the rules of its PREPARE.
 type resendState struct {
-	deliveryHistory DeliveryHistory
-	takePrepareLSN  func(commitLSN pg.LSN) pg.LSN // see SetHeldDeliveryHistory
-	resentLSN       pg.LSN                        // of the open entry's PREPARE, or 0 if the present rules apply
-	heldDepartures  map[pg.OID]Departure
-	departedTargets map[pg.OID]*Table // the results of buildDepartedTarget
+	deliveryHistory   DeliveryHistory
+	takePrepareLSN    func(commitLSN pg.LSN) pg.LSN // see SetHeldDeliveryHistory
+	resentLSN         pg.LSN                        // of the open entry's PREPARE, or 0 if the present rules apply
+	heldSliceRemovals map[pg.OID]SliceRemoval
+	departedTargets   map[pg.OID]*Table // the results of buildDepartedTarget
 }
 
 // SetDeliveryHistory takes nil unless the input is Prepare entries that precede the filter's state.
 func (f *Filter) SetDeliveryHistory(history DeliveryHistory) {
-	f.resendState = resendState{deliveryHistory: history, heldDepartures: map[pg.OID]Departure{}, departedTargets: map[pg.OID]*Table{}}
+	f.resendState = resendState{deliveryHistory: history, heldSliceRemovals: map[pg.OID]SliceRemoval{}, departedTargets: map[pg.OID]*Table{}}
 }
 
 // SetHeldDeliveryHistory is for the entries after position that a held stream skips. takePrepareLSN is called once for each Commit

@@ -127,7 +127,7 @@ func (t *Table) isNewColumnPublished(column schema.Column) bool {
 }
 
 // mapColumns builds the output descriptor. Names come from the state; types come from input, because
-// they describe the bytes. A published column that input lacks is omitted: a Fill message follows.
+// they describe the bytes. A published column that input lacks is omitted: a AddedColumnValue message follows.
 func (r *route) mapColumns(isPrepare bool) {
 	var columns []schema.Column
 	r.outdatedShapes = map[int]*datum.Shape{}

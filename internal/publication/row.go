@@ -73,14 +73,14 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 // divertRow handles a change whose rule has an error.
 func (f *Filter) divertRow(dst []byte, r *route, message entry.Message, cause error) (_ []byte, err error) {
 	switch {
-	case errors.Is(cause, errAwaitsRefill):
+	case errors.Is(cause, errAwaitsTableRewrite):
 		return f.processOmittedChange(dst, r, message)
 	case errors.Is(cause, errSeveralTargets):
 		return f.processParts(dst, r, message)
 	case errors.Is(cause, errUnknownOrder):
 		dst, err = f.orderCreatedRows(dst, r.target.Table.OID)
-	case errors.Is(cause, errEndsRefill):
-		dst = f.appendRefillEnd(dst, r.target)
+	case errors.Is(cause, errEndsTableRewrite):
+		dst = f.appendTableRewriteEnd(dst, r.target)
 	default:
 		return f.failChange(dst, r, cause), nil
 	}

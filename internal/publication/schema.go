@@ -101,7 +101,7 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 		return dst, err
 	}
 	changes := f.listDepartedTables(change, effect.replaced)
-	f.recordHeldDepartures(changes)
+	f.recordHeldSliceRemovals(changes)
 	changes = append(changes, f.describeParentChanges(effect)...)
 	if f.getEntryKind() == entry.CommitPrepared && f.VisitStates != nil && !f.LacksPublication() && slices.ContainsFunc(changes, f.isUnpublishedByEntry) {
 		dst = f.appendHold(dst, schema.TableName{}, "a prepared transaction has removed a table from a publication")
@@ -178,17 +178,17 @@ func (s *sliceState) isAwaitingCopy(target *Table) bool {
 // longer published under any name. A target that becomes a parent under another name departs too, and conversely.
 func (d *changeDescriber) listDepartedTables(change *schema.Change, replaced *slice) (changes []schema.TableChange) {
 	findEarlierTarget := func(oid pg.OID) *Table { return cmp.Or(replaced.byOID[oid], d.slice.byOID[oid]) }
-	addChange := func(departure schema.TableChange) {
-		oid := departure.GetTableOID()
-		departure.StillExists = d.state.Relations.Get(oid).Table != nil || slices.Contains(change.Withdrawn, oid)
+	addChange := func(sliceRemoval schema.TableChange) {
+		oid := sliceRemoval.GetTableOID()
+		sliceRemoval.StillExists = d.state.Relations.Get(oid).Table != nil || slices.Contains(change.Withdrawn, oid)
 		if target := replaced.byOID[oid]; target != nil {
 			// The parents have their earlier names when the table is retired.
-			departure.Inheritance = slices.DeleteFunc(target.listInheritance(findEarlierTarget, schema.LinkRemoved), func(link schema.Inheritance) bool {
+			sliceRemoval.Inheritance = slices.DeleteFunc(target.listInheritance(findEarlierTarget, schema.LinkRemoved), func(link schema.Inheritance) bool {
 				definition := d.state.Relations.Get(oid).Definition
 				return d.slice.byOID[link.ParentOID] == nil || definition != nil && slices.Contains(definition.InheritedOIDs, link.ParentOID)
 			})
 		}
-		changes = append(changes, departure)
+		changes = append(changes, sliceRemoval)
 	}
 	isPresent := func(oid pg.OID) bool {
 		relation, exists := d.state.Relations.Find(oid)
@@ -247,15 +247,15 @@ func (d *changeDescriber) describeTableChange(predecessor, target *Table, needsC
 		}
 	case previous == nil:
 		result.Rows = schema.RowsCreated
-		d.awaitRefills(target)
+		d.awaitTableRewrites(target)
 	default:
-		refilledOIDs := d.awaitRefills(target)
+		rewrittenOIDs := d.awaitTableRewrites(target)
 		result.Removals = d.listRemovedPartitions(previous, target)
-		result.Removals = append(result.Removals, d.listRemovals(schema.RemovalRewritten, target, refilledOIDs)...)
+		result.Removals = append(result.Removals, d.listRemovals(schema.RemovalRewritten, target, rewrittenOIDs)...)
 		if result.HasRemoval(schema.RemovalRewritten) {
-			d.details.refilledTargets = append(d.details.refilledTargets, target)
+			d.details.rewrittenTargets = append(d.details.rewrittenTargets, target)
 		}
-		if len(refilledOIDs) < len(listExistingOIDs(target, d.details.change)) {
+		if len(rewrittenOIDs) < len(listExistingOIDs(target, d.details.change)) {
 			result.After.Table = removeAddedColumns(previous, target)
 			d.awaitFills(target, result.After.Table)
 		}
@@ -297,8 +297,8 @@ func (f *Filter) hasDroppedKey(r *route) bool {
 
 // finishDetails ends an entry that has entryDetails.
 func (f *Filter) finishDetails(dst []byte) (_ []byte, err error) {
-	for dst = f.requireMissingRefills(dst); len(f.details.refilledTargets) > 0; {
-		dst = f.appendRefillEnd(dst, f.details.refilledTargets[0])
+	for dst = f.requireMissingTableRewrites(dst); len(f.details.rewrittenTargets) > 0; {
+		dst = f.appendTableRewriteEnd(dst, f.details.rewrittenTargets[0])
 	}
 	dst, err = f.appendDeferredRows(dst)
 	if err == nil && f.getEntryKind() == entry.CommitPrepared && f.details.change != nil && f.VisitStates != nil {

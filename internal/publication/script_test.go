@@ -25,9 +25,9 @@ import (
 //	drop_table OID, drop_publication NAME
 //	start PUBLICATION... [/excluded=NAME] [/fixed=NAME]
 //	begin KIND, end
-//	schema [/created=OID,...] [/rewritten=OID,...] [/refilled=OID,...]     carries the definitions since the last one
+//	schema [/created=OID,...] [/rewritten=OID,...] [/rewritten=OID,...]     carries the definitions since the last one
 //	prepared_schema [OPTION...]      the same, but the next schema carries them again
-//	refill OID [/earlier]
+//	tableRewrite OID [/earlier]
 //	insert TABLE NEW, update TABLE [OLD] NEW, delete TABLE OLD
 //	truncate TABLE..., fill TABLE INDEX VALUE, failure OID
 //
@@ -184,7 +184,7 @@ func parseTuple(text string) (tuple entry.Tuple) {
 	return tuple
 }
 
-// lastFileNode is the file of the last refill of each table.
+// lastFileNode is the file of the last table rewrite of each table.
 const lastFileNode = 2
 
 // takeChange returns the definitions since the last call, and applies them to state.
@@ -194,7 +194,7 @@ func (s *script) takeChange(c command) *schema.Change {
 	change.Rewritten = parseNumbers[pg.OID](c.options["rewritten"])
 	for _, oid := range parseNumbers[pg.OID](c.options["refilled"]) {
 		change.Rewritten = append(change.Rewritten, oid)
-		change.Refills = append(change.Refills, schema.Refill{Table: oid, FileNode: lastFileNode})
+		change.TableRewrites = append(change.TableRewrites, schema.TableRewrite{Table: oid, FileNode: lastFileNode})
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.publications)) {
 		change.Publications = append(change.Publications, s.publications[name])
@@ -249,11 +249,11 @@ func (s *script) appendMessage(c command) {
 	case "prepared_schema":
 		s.log = entry.AppendPreparedSchema(s.log, new(*s).takeChange(c))
 	case "refill":
-		refill := schema.Refill{Table: parseOID(c.arguments[0]), FileNode: lastFileNode}
+		tableRewrite := schema.TableRewrite{Table: parseOID(c.arguments[0]), FileNode: lastFileNode}
 		if c.options["earlier"] != "" {
-			refill.FileNode--
+			tableRewrite.FileNode--
 		}
-		s.log = entry.AppendRefill(s.log, refill)
+		s.log = entry.AppendTableRewrite(s.log, tableRewrite)
 	case "insert", "update", "delete":
 		row := entry.Row{Table: s.defineTable(c.arguments[0])}
 		if c.name == "delete" || len(c.arguments) == 3 {
@@ -270,8 +270,8 @@ func (s *script) appendMessage(c command) {
 		}
 		s.log = entry.AppendTruncate(s.log, truncate)
 	case "fill":
-		fill := entry.Fill{Table: s.defineTable(c.arguments[0]), ColumnIndex: uint16(parseOID(c.arguments[1])), Value: entry.Value(parseTuple(c.arguments[2]))}
-		s.log = entry.AppendFill(s.log, fill)
+		fill := entry.AddedColumnValue{Table: s.defineTable(c.arguments[0]), ColumnIndex: uint16(parseOID(c.arguments[1])), Value: entry.Value(parseTuple(c.arguments[2]))}
+		s.log = entry.AppendAddedColumnValue(s.log, fill)
 	case "failure":
 		s.log = entry.AppendFailure(s.log, entry.Failure{Table: parseOID(c.arguments[0]), Error: failure.New(failure.CodeUnclassified, "from the decoder for %s", c.arguments[0])})
 	default:

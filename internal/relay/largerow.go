@@ -17,7 +17,7 @@ type largeRowSpooler struct {
 
 // beginRow is a stream.LargeRowHook.
 func (s *largeRowSpooler) beginRow(ctx context.Context, size int) (end func() error, err error) {
-	if s.reservation.IsHeld() { // by an enclosing cursor of the same stream
+	if s.reservation.IsPaused() { // by an enclosing cursor of the same stream
 		return func() error { return nil }, nil
 	}
 	if err := s.reservation.Acquire(ctx, size); err != nil {

@@ -106,7 +106,7 @@ func (m *maintainer) planRetention(ctx context.Context) (log *changelog.Log, del
 			}
 		}
 	}
-	// A damaged segment fails every refill of a peer, so only a slot retains it.
+	// A damaged segment fails every transfer to a peer, so only a slot retains it.
 	if floor := log.GetFloorAboveDamage(); !slices.ContainsFunc(slots, func(current slot.Slot) bool { return current.IsRetainingLog() && current.RestartLSN < floor }) {
 		plan.DeleteBefore = max(plan.DeleteBefore, floor)
 	}

@@ -51,7 +51,7 @@ func (s *server) newPreviewHandler() handler {
 			return errNoPreview
 		}
 		options := *active.options.Load()
-		if options.IsHeld() || len(options.PendingCopies) > 0 || !streamSlots.TryAcquire(1) {
+		if options.IsPaused() || len(options.PendingCopies) > 0 || !streamSlots.TryAcquire(1) {
 			return errNoPreview
 		}
 		defer streamSlots.Release(1)

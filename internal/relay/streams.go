@@ -154,7 +154,7 @@ func (s streamSupervisor) checkStream(active *activeStream) error {
 		return fmt.Errorf("the applier has sent no report to relay %s for %s", s.config.relayName, reportTimeout)
 	}
 	// A held stream sends nothing, and another relay would need a new snapshot.
-	if active.options.Load().IsHeld() && active.snapshot.Load() != nil {
+	if active.options.Load().IsPaused() && active.snapshot.Load() != nil {
 		return nil
 	}
 	return s.checkPreferredRelay(name)

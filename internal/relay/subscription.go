@@ -196,7 +196,7 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options *stream.Opt
 	// A copy can replace a Prepare entry, but another relay that has it is faster.
 	floorLSN := s.log.GetFloor()
 	requiredLSN := position.LSN
-	if resent := options.PreparesToResend; len(resent) > 0 && !options.IsHeld() && s.MayPeerHave(resent[0]) {
+	if resent := options.PreparesToResend; len(resent) > 0 && !options.IsPaused() && s.MayPeerHave(resent[0]) {
 		requiredLSN = resent[0]
 	}
 	if requiredLSN < floorLSN {

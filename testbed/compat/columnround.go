@@ -27,7 +27,7 @@ type columnRound struct {
 	// lastTag is the highest tag whose row has its remark.
 	lastTag int
 	// These hold the effects of remedies, by subscription and namespace.
-	isHandedOver, lacksRemarks, hasConvertedSeat map[[2]string]bool
+	isOwnershipGranted, lacksRemarks, hasConvertedSeat map[[2]string]bool
 }
 
 // columnStepCount is the number of times that each case runs transactions and is compared.
@@ -36,7 +36,7 @@ const columnStepCount = 6
 func newColumnRound(seed uint64, options *Options, statistics *Statistics) *columnRound {
 	r := &columnRound{
 		roundIdentity: newRoundIdentity(seed), random: rand.New(rand.NewPCG(seed, 0)), statistics: statistics,
-		isHandedOver: map[[2]string]bool{}, lacksRemarks: map[[2]string]bool{}, hasConvertedSeat: map[[2]string]bool{},
+		isOwnershipGranted: map[[2]string]bool{}, lacksRemarks: map[[2]string]bool{}, hasConvertedSeat: map[[2]string]bool{},
 	}
 	for _, index := range options.listCaseIndexes() {
 		r.cases = append(r.cases, newColumnCase(seed, index, r.versions[0]))
@@ -197,7 +197,7 @@ func (r *columnRound) followRemedy(ctx context.Context, stop topology.Subscripti
 	case strings.Contains(stop.Error, "objects again: view "+key[1]+".report ("):
 	case strings.Contains(stop.Error, "drop and create again: view "+key[1]+".report;"), strings.Contains(stop.Error, "NULL in new rows: view "+key[1]+".report;"):
 	case strings.Contains(stop.Error, "type "+key[1]+".level differs"):
-		r.isHandedOver[key] = true
+		r.isOwnershipGranted[key] = true
 	case !c.mayLoseKey || !lostKeyPattern.MatchString(stop.Error):
 		return errors.New("no local object explains the stop")
 	case sql == "":
@@ -263,7 +263,7 @@ func (r *columnRound) checkLocalObjects(ctx context.Context, publisher *pgx.Conn
 	}
 	var faults []string
 	if _, err = conn.Exec(ctx, sql); err == nil {
-		err = conn.QueryRow(ctx, localFaultsSQL, columns, lastTag, !r.isHandedOver[key], strings.Count(c.formatSQL(), exchangeSeatsClause)%2 == 1, doubled).Scan(&faults)
+		err = conn.QueryRow(ctx, localFaultsSQL, columns, lastTag, !r.isOwnershipGranted[key], strings.Count(c.formatSQL(), exchangeSeatsClause)%2 == 1, doubled).Scan(&faults)
 	}
 	if err != nil || len(faults) > 0 {
 		return errors.Join(err, errors.New(strings.Join(faults, "; ")))

@@ -20,11 +20,11 @@ var backlogDDL = []string{
 // catches up and equals its slice.
 func (r *commandRound) checkRepair(ctx context.Context) {
 	r.runStep(func() error { return r.top.StartDaemons(ctx) })
-	var keptRowsSQL, undamagedSQL string
+	var retainedRowsSQL, undamagedSQL string
 	for _, t := range r.tables {
 		if t.isPartitioned && r.isViaRoot {
 			r.executeSQL(ctx, r.top.Publisher, t.expandSQL("DROP TABLE @_old"))
-			keptRowsSQL += t.expandSQL("DELETE FROM @ WHERE day = 0; ")
+			retainedRowsSQL += t.expandSQL("DELETE FROM @ WHERE day = 0; ")
 		}
 		undamagedSQL += t.expandSQL("SELECT concat_ws(' ', '@', id, xmin) FROM @ WHERE local_note = 'undamaged' UNION ALL ")
 	}
@@ -48,7 +48,7 @@ func (r *commandRound) checkRepair(ctx context.Context) {
 	r.requireClaim(actual == expected, "repair wrote correct rows: expected %s, actual %s", expected, actual)
 	r.requireClaim(result.ExitCode == 0 || hasDDL, "repair refused without a cause")
 	if commitInDoubt(); result.ExitCode == 0 {
-		r.executeSQL(ctx, r.subscriber.Database, keptRowsSQL)
+		r.executeSQL(ctx, r.subscriber.Database, retainedRowsSQL)
 		r.requireEqualSlice(ctx, "repair exited with 0")
 	}
 }

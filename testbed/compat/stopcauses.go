@@ -18,20 +18,20 @@ type stopCause struct {
 }
 
 const (
-	// departurePattern matches the statements that remove a table from a slice. DROP TABLE is also a clause of ALTER PUBLICATION.
-	departurePattern  = "DROP TABLE|SET UNLOGGED"
-	arrivalPattern    = "ADD TABLE|CREATE TABLE|SET LOGGED|ATTACH PARTITION"
-	rewritePattern    = `" TYPE |random\(\) < 2`
-	columnListPattern = `ADD TABLE .*" \("`
-	resyncFragment    = "a resync cannot tell whether their keys"
-	filteredIndex     = 1 // of the subscription that has column lists and row filters
+	// sliceRemovalPattern matches the statements that remove a table from a slice. DROP TABLE is also a clause of ALTER PUBLICATION.
+	sliceRemovalPattern = "DROP TABLE|SET UNLOGGED"
+	arrivalPattern      = "ADD TABLE|CREATE TABLE|SET LOGGED|ATTACH PARTITION"
+	rewritePattern      = `" TYPE |random\(\) < 2`
+	columnListPattern   = `ADD TABLE .*" \("`
+	resyncFragment      = "a resync cannot tell whether their keys"
+	filteredIndex       = 1 // of the subscription that has column lists and row filters
 )
 
 var stopCauses = []stopCause{
 	{"TOAST", (*stoppedTable).hasRowFilter, []string{"UPDATE "}},
 	{"is not empty on the subscriber", (*stoppedTable).hasPartitions, []string{"TACH PARTITION"}},
 	{"it has been unpublished, so it has no key by which", (*stoppedTable).hasDepartedWithValues, []string{arrivalPattern}},
-	{"has no key by which", (*stoppedTable).hasUnpublishedValues, []string{departurePattern + "|" + rewritePattern + "|TACH PARTITION"}},
+	{"has no key by which", (*stoppedTable).hasUnpublishedValues, []string{sliceRemovalPattern + "|" + rewritePattern + "|TACH PARTITION"}},
 	{"would lose the values", (*stoppedTable).isSubscriberOwned, []string{"DETACH PARTITION|SET UNLOGGED"}},
 	{"has also changed keys", (*stoppedTable).hasUnpublishedValues, []string{rewritePattern + "|SET LOGGED", "UPDATE "}},
 	{"subscriber's own type", (*stoppedTable).hasChangedOwnType, nil},
@@ -90,7 +90,7 @@ func (t *stoppedTable) hasDepartedWithValues() bool {
 	if t.hasLocalValues() {
 		index = 0
 	}
-	return index >= 0 && t.findStatement(departurePattern, index, 0) >= 0
+	return index >= 0 && t.findStatement(sliceRemovalPattern, index, 0) >= 0
 }
 
 // findColumnRetirement returns the index of the first statement that can retire a column, or -1.

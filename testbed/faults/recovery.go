@@ -64,7 +64,7 @@ func (c *campaign) runCommand(ctx context.Context, arguments ...string) error {
 	return c.waitUntil(ctx, func(ctx context.Context) error { return c.tryCommand(ctx, arguments...) })
 }
 
-// runResync needs both consents, because a column list gives history.receipt subscriber-only values, and some subscriptions keep
+// runResync needs both confirmations, because a column list gives history.receipt subscriber-only values, and some subscriptions keep
 // removed partitions. No client changes the key of a receipt, and the history ignores kept rows.
 func (c *campaign) runResync(ctx context.Context, name string) error {
 	return c.runCommand(ctx, "resync", name, "--pair-by-key", "--remove-kept-rows")

@@ -9,7 +9,7 @@ import (
 )
 
 // Compare returns an error for the first difference between pgoutput's transactions and a change
-// log's. It allows for what only the log has: heartbeats, Fill messages, rewritten rows and entries without rows. Of
+// log's. It allows for what only the log has: heartbeats, AddedColumnValue messages, rewritten rows and entries without rows. Of
 // a prepared transaction that is later rolled back, pgoutput may send any prefix.
 func Compare(expected, actual []Transaction) error {
 	isRolledBack := map[pg.LSN]bool{}
@@ -20,7 +20,7 @@ func Compare(expected, actual []Transaction) error {
 		}
 	}
 	for _, transaction := range actual {
-		transaction.Changes = slices.DeleteFunc(slices.Clone(transaction.Changes), func(change Change) bool { return change.Kind == entry.MessageFill })
+		transaction.Changes = slices.DeleteFunc(slices.Clone(transaction.Changes), func(change Change) bool { return change.Kind == entry.MessageAddedColumnValue })
 		var expectedChanges []Change
 		if len(expected) > 0 && expected[0].EndLSN <= transaction.EndLSN {
 			expectedChanges = expected[0].Changes
@@ -84,15 +84,15 @@ func isChangeEqual(expected, actual Change) bool {
 		slices.EqualFunc(expected.Old, actual.Old, isValueEqual) && slices.EqualFunc(expected.New, actual.New, isValueEqual)
 }
 
-// removeRewrittenRows removes a prefix of the inserts after each Refill message, since no message marks the
+// removeRewrittenRows removes a prefix of the inserts after each TableRewrite message, since no message marks the
 // end of a rewrite. It reports whether the remainder equals expected.
 func removeRewrittenRows(actual, expected []Change) (remainder []Change, isEqual bool) {
-	start := slices.IndexFunc(actual, func(change Change) bool { return change.refillFile != 0 })
+	start := slices.IndexFunc(actual, func(change Change) bool { return change.tableRewriteFile != 0 })
 	if start < 0 {
 		return actual, slices.EqualFunc(expected, actual, isChangeEqual)
 	}
 	end := start
-	for end < len(actual) && actual[end].refillFile == actual[start].refillFile {
+	for end < len(actual) && actual[end].tableRewriteFile == actual[start].tableRewriteFile {
 		end++
 	}
 	for firstKept := end; firstKept >= start && start+end-firstKept <= len(expected); firstKept-- {

@@ -44,7 +44,7 @@ func TestCompareReportsEachDifference(t *testing.T) {
 func TestCompareAllowsWhatPgoutputOmits(t *testing.T) {
 	expected := newHistory()
 	expected[4].Changes = expected[4].Changes[:1]
-	actual := append(newHistory(), Transaction{Header: entry.Header{Kind: entry.Commit, LSN: 700, EndLSN: 708}, Changes: []Change{{Kind: entry.MessageFill}}})
+	actual := append(newHistory(), Transaction{Header: entry.Header{Kind: entry.Commit, LSN: 700, EndLSN: 708}, Changes: []Change{{Kind: entry.MessageAddedColumnValue}}})
 	if err := Compare(expected, actual); err != nil {
 		t.Fatal(err)
 	}

@@ -17,7 +17,7 @@ type entryParser struct {
 	isPartitioned map[pg.OID]bool
 	tables        map[schema.TableID]*schema.Table
 	previousKind  entry.MessageKind
-	refill        schema.Refill // zero unless only inserts have followed it
+	tableRewrite  schema.TableRewrite // zero unless only inserts have followed it
 	transactions  []Transaction
 }
 
@@ -58,15 +58,15 @@ func (p *entryParser) parseMessage(message entry.Message) (err error) {
 		p.transactions = append(p.transactions, Transaction{})
 	}
 	if kind != entry.MessageInsert {
-		p.refill = schema.Refill{}
+		p.tableRewrite = schema.TableRewrite{}
 	}
 	transaction := &p.transactions[len(p.transactions)-1]
 	switch kind {
 	case entry.MessageBegin:
 		return entry.ParseBegin(message, &transaction.Header)
 	case entry.MessageEnd, entry.MessageOmitted, entry.MessageChangedTables, entry.MessageCopyRequired, entry.MessagePreparedSchema:
-	case entry.MessageRefill:
-		p.refill, err = entry.ParseRefill(message)
+	case entry.MessageTableRewrite:
+		p.tableRewrite, err = entry.ParseTableRewrite(message)
 	case entry.MessageSchema:
 		transaction.Schema, err = entry.ParseSchema(message)
 		if err == nil {
@@ -96,8 +96,8 @@ func (p *entryParser) parseChange(message entry.Message, change *Change) error {
 		return err
 	case entry.MessageTruncate:
 		return p.parseTruncate(message, change)
-	case entry.MessageFill:
-		fill, err := entry.ParseFill(message)
+	case entry.MessageAddedColumnValue:
+		fill, err := entry.ParseAddedColumnValue(message)
 		table := p.tables[fill.Table]
 		if err != nil || table == nil || int(fill.ColumnIndex) >= len(table.Columns) {
 			return errors.Join(err, errUndefinedTable)
@@ -112,8 +112,8 @@ func (p *entryParser) parseChange(message entry.Message, change *Change) error {
 			return errors.Join(err, errUndefinedTable)
 		}
 		change.Table = table.Name.String()
-		if table.OID == p.refill.Table {
-			change.refillFile = p.refill.FileNode
+		if table.OID == p.tableRewrite.Table {
+			change.tableRewriteFile = p.tableRewrite.FileNode
 		}
 		change.Old, err = p.convertTuple(table, row.Old)
 		if err == nil {

@@ -26,11 +26,11 @@ type Change struct {
 	Kind entry.MessageKind
 	// Table is the qualified name. For a Truncate it lists the names, without partitioned tables.
 	Table    string
-	Old, New []Value // for a Fill, New is its one column
+	Old, New []Value // for a AddedColumnValue, New is its one column
 	Text     string  // the cause of a Failure, or the options of a Truncate
 
-	// refillFile identifies the rewrite that an Insert belongs to or directly follows, or is 0.
-	refillFile pg.OID
+	// tableRewriteFile identifies the rewrite that an Insert belongs to or directly follows, or is 0.
+	tableRewriteFile pg.OID
 }
 
 // Value is one column of a row. Generated columns are omitted where pgoutput cannot send them.

@@ -34,7 +34,7 @@ func (e *Editor) applyAddedColumn(change *schema.TableChange) error {
 	if err != nil {
 		return err
 	}
-	return e.tx.GetWriter().WriteFill(table, source.FindColumn(change.AddedValue.Column), change.AddedValue.Value)
+	return e.tx.GetWriter().WriteAddedColumnValue(table, source.FindColumn(change.AddedValue.Column), change.AddedValue.Value)
 }
 
 // addColumn returns a descriptor if the subscriber already has the column and rows may lack its value.

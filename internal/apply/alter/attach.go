@@ -337,7 +337,7 @@ func (e partitionEditor) runAttachment(parent *ddl.Table, partition schema.Parti
 		}
 		awaitsCopy := slices.ContainsFunc(e.getSettings().CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == child.Name })
 		if awaitsCopy && rangeErr != nil && e.header.Kind != entry.Copy {
-			return e.recordPendingCopy(entry.CopyRequired{Table: child.Name, Reason: "it got a bound that its outdated rows violate", Mode: entry.CopyModeHold})
+			return e.recordPendingCopy(entry.CopyRequired{Table: child.Name, Reason: "it got a bound that its outdated rows violate", Mode: entry.CopyModePause})
 		}
 		cause = sessionerror.DescribeCause(err)
 	}

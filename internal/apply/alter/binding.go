@@ -225,7 +225,7 @@ func (b *tableBinder) requireUnusedTable(former *store.BoundTable, newName schem
 		}
 	}
 	dependent := usage.Reader
-	if dependent == "" && (occupantKind == "" || !b.isHandedOver(newName)) {
+	if dependent == "" && (occupantKind == "" || !b.isOwnershipGranted(newName)) {
 		dependent, err = b.describeContents(former.TableName, b.copied[newName])
 	}
 	if dependent == "" {

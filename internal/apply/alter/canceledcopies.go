@@ -50,7 +50,7 @@ func (e *ddlRunner) deferToCopy(copyReasons ...ddl.CopyReason) error {
 // trackUnappliedChange takes a table that leaves the slice, and that the publisher still has.
 func (e tableClaimer) trackUnappliedChange(table *ddl.Table, publisherOID pg.OID) error {
 	unapplied := e.schema.unappliedChanges[publisherOID]
-	if unapplied == nil || e.isHandedOver(table.Name) {
+	if unapplied == nil || e.isOwnershipGranted(table.Name) {
 		return nil
 	}
 	hasRows, err := e.hasMatchingRows(table, "true")

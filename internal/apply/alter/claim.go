@@ -54,7 +54,7 @@ func (e tableClaimer) findOwnTable(change *schema.TableChange) (*ddl.Table, erro
 // change or copy will report the cause.
 func (e tableClaimer) isClaimable(change *schema.TableChange, table *ddl.Table, needsEmptyTable bool) (bool, error) {
 	// The copy would first advise adding the missing columns to the local table.
-	if needsEmptyTable || e.header.Kind == entry.Copy && !e.isHandedOver(table.Name) && !table.HasAllColumns(change.After.Table) {
+	if needsEmptyTable || e.header.Kind == entry.Copy && !e.isOwnershipGranted(table.Name) && !table.HasAllColumns(change.After.Table) {
 		located, err := target.Locate(e.SessionContext, e.Store.Conn, table.Name)
 		if err == nil {
 			err = e.RequireReplaceable(located)
@@ -105,8 +105,8 @@ func (e tableClaimer) findClaimRefusal(change *schema.TableChange, table *ddl.Ta
 		}
 		return newOccupiedNameError("TABLE", table.Name, cause)
 	}
-	isHandedOver := e.isHandedOver(table.Name)
-	if isHandedOver && change.Parent == nil {
+	isOwnershipGranted := e.isOwnershipGranted(table.Name)
+	if isOwnershipGranted && change.Parent == nil {
 		return nil, nil
 	}
 	if hasRows, err := e.isInLocalHierarchy(table); err != nil {
@@ -114,7 +114,7 @@ func (e tableClaimer) findClaimRefusal(change *schema.TableChange, table *ddl.Ta
 	} else if hasRows {
 		return refuse("which belongs to a table with local rows"), nil
 	}
-	if isHandedOver || change.IsListed {
+	if isOwnershipGranted || change.IsListed {
 		return nil, nil
 	}
 	after := change.After.Table

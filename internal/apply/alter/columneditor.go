@@ -82,7 +82,7 @@ func (e columnEditor) requireNoReplacedColumn(change *schema.TableChange) error 
 	if column == nil {
 		return nil
 	}
-	remedy, sql := "if that differs, and then confirm it", e.getExpressionConsentSQL(column, source)
+	remedy, sql := "if that differs, and then confirm it", e.getExpressionConfirmationSQL(column, source)
 	if !column.IsGenerated {
 		remedy, sql = "on the subscriber, or rename the old column", fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s",
 			column.Owner, pg.QuoteIdentifier(column.Name), pg.QuoteIdentifier(ddl.FormatSuffixedName(column.Name, "dropped", column.Number)))
@@ -100,11 +100,11 @@ func (e columnEditor) requireInheritedExpressions(table *ddl.Table, partition, a
 	}
 	return failure.New(failure.CodeSubscriberSchema, "it is not published, and has an expression of its own in the publisher's new partition %s; "+
 		"create that partition with the same expression, and then confirm it", partition.Table.Name).
-		WithTable(table.Name).WithColumn(column.Name).WithRepairSQL(e.getExpressionConsentSQL(column, source))
+		WithTable(table.Name).WithColumn(column.Name).WithRepairSQL(e.getExpressionConfirmationSQL(column, source))
 }
 
-// getExpressionConsentSQL confirms the expression of source, and its copies in the other partitions that the message changes.
-func (e columnEditor) getExpressionConsentSQL(column *ddl.Column, source schema.GeneratedColumn) string {
+// getExpressionConfirmationSQL confirms the expression of source, and its copies in the other partitions that the message changes.
+func (e columnEditor) getExpressionConfirmationSQL(column *ddl.Column, source schema.GeneratedColumn) string {
 	var statements []string
 	for _, change := range e.messageChanges {
 		for _, member := range change.ListWithMembers() {
@@ -113,7 +113,7 @@ func (e columnEditor) getExpressionConsentSQL(column *ddl.Column, source schema.
 			}
 			for _, other := range member.After.Definition.GeneratedColumns {
 				if other.Name == source.Name && other.ExpressionDigest == source.ExpressionDigest {
-					statements = append(statements, store.GetExpressionConsentSQL(column.OwnerOID, store.SourceExpression{Number: other.Number, OID: other.ExpressionOID}))
+					statements = append(statements, store.GetExpressionConfirmationSQL(column.OwnerOID, store.SourceExpression{Number: other.Number, OID: other.ExpressionOID}))
 				}
 			}
 		}

@@ -36,7 +36,7 @@ type changedTable struct {
 	needsConversion bool
 	// needsIdentity reports that the replica identity follows the last After.
 	needsIdentity bool
-	refill        *refill // nil unless inserts are being staged
+	tableRewrite  *tableRewrite // nil unless inserts are being staged
 }
 
 // setBaseline selects the constraints to add: all for a table that the entry creates, the keys for one that an
@@ -142,7 +142,7 @@ func (e *Editor) FinishSchemaChanges() error {
 	for _, step := range []func(dependentEditor, *changedTable) error{dependentEditor.addConstraints, dependentEditor.finishDependents} {
 		for _, oid := range slices.Sorted(maps.Keys(e.schema.changedTables)) {
 			changed := e.schema.changedTables[oid]
-			err := e.FinishRefill(changed)
+			err := e.FinishTableRewrite(changed)
 			if err == nil && changed.isEditable && !e.schema.isNameReused(changed) {
 				err = e.tx.RunQueries(func() error { return step(dependentEditor{newDDLRunner(e, &changed.change)}, changed) })
 			}

@@ -32,8 +32,8 @@ func (e columnEditor) convertLosslessly(change *schema.TableChange, changed *cha
 // references, and only then are all partitions of a rewritten hierarchy empty.
 func (e columnEditor) finishConversions(changes []*schema.TableChange) (err error) {
 	for _, change := range changes {
-		if changed := e.schema.changedTables[change.GetTableOID()]; err == nil && changed != nil && changed.refill != nil {
-			err = columnEditor{e.selectChanges(change)}.startRefill(change, changed)
+		if changed := e.schema.changedTables[change.GetTableOID()]; err == nil && changed != nil && changed.tableRewrite != nil {
+			err = columnEditor{e.selectChanges(change)}.startTableRewrite(change, changed)
 		}
 	}
 	for _, change := range changes {

@@ -32,7 +32,7 @@ type ddlRunner struct {
 	isInDoubt         bool                  // the publisher may roll back the entry
 	messageChanges    []*schema.TableChange // unaffected by selectChanges
 	intersectedTables []pg.OID              // see entry.CopyStart
-	departures        []entry.Departure     // likewise
+	sliceRemovals     []entry.SliceRemoval  // likewise
 
 	discardModels     func(...*schema.TableChange)
 	recordPendingCopy func(entry.CopyRequired) error
@@ -52,7 +52,7 @@ type ddlRunner struct {
 
 func newDDLRunner(e *Editor, changes ...*schema.TableChange) *ddlRunner {
 	return &ddlRunner{
-		intersectedTables: e.Copy.IntersectedTables, departures: e.Copy.Departures,
+		intersectedTables: e.Copy.IntersectedTables, sliceRemovals: e.Copy.SliceRemovals,
 		Control: e.tx.GetConnection(), outerConnection: e.Tables.Control,
 		header: e.Header, info: e.Info, schema: &e.schema, logger: e.Logger, mode: e.schema.subscription.GetSchemaChanges(),
 		discardModels: e.discardModels, recordPendingCopy: e.tx.RequireCopy, getSettings: e.Sequencer.GetSettings, listTargets: e.listTargets,
@@ -90,7 +90,7 @@ func (e *ddlRunner) requestCopy(change *schema.TableChange, reason string) error
 	if !change.IsFullyPublished {
 		return failure.NewUnsafeCopy(reason).WithTable(name)
 	}
-	return e.recordPendingCopy(entry.CopyRequired{Table: name, Reason: reason, Mode: entry.CopyModeHold})
+	return e.recordPendingCopy(entry.CopyRequired{Table: name, Reason: reason, Mode: entry.CopyModePause})
 }
 
 // readPartitions returns the subscriber's tables that have the names of partitions and of their parents.
@@ -163,7 +163,7 @@ func (e *ddlRunner) isCopyRequested(name schema.TableName) bool {
 	return slices.ContainsFunc(e.getSettings().CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name && pending.IsRequested })
 }
 
-// isHandedOver reports whether an operator has started the copy into the subscriber's table of a name.
-func (e *ddlRunner) isHandedOver(name schema.TableName) bool {
+// isOwnershipGranted reports whether an operator has started the copy into the subscriber's table of a name.
+func (e *ddlRunner) isOwnershipGranted(name schema.TableName) bool {
 	return e.getSettings().Generation == 0 || e.isCopyRequested(name)
 }

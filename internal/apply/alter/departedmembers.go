@@ -97,7 +97,7 @@ func (e tableClaimer) listReturningMembers(change *schema.TableChange) (members 
 // requireUnwrittenMembers refuses an entering root whose copy would replace what the subscriber has written to a leaf outside the slice.
 // A retired root has that check itself.
 func (e tableClaimer) requireUnwrittenMembers(change *schema.TableChange, root *ddl.Table) error {
-	if root.PartitionStrategy == 0 || root.Ownership.State == store.ObjectRetired || e.isHandedOver(root.Name) {
+	if root.PartitionStrategy == 0 || root.Ownership.State == store.ObjectRetired || e.isOwnershipGranted(root.Name) {
 		return nil
 	}
 	members, err := e.listReturningMembers(change)

@@ -49,7 +49,7 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 	}
 	statements = slices.Concat(e.typeStatements, statements)
 	// The applier can run the statements itself where an operator must not (repairsql.go).
-	if settings := e.getSettings(); e.isInDoubt || e.header.Kind == entry.Copy && settings.Generation != 0 && settings.IsHeld() {
+	if settings := e.getSettings(); e.isInDoubt || e.header.Kind == entry.Copy && settings.Generation != 0 && settings.IsPaused() {
 		statements = nil
 		e.schema.isRepairHarmless = true
 	}
@@ -182,7 +182,7 @@ func (e dependentEditor) requireNoReaders(changed *changedTable) error {
 		if len(readers) > 0 {
 			return failure.New(failure.CodeSubscriberSchema, "the publisher has dropped it, so these objects would read outdated values, and NULL in new rows: %s; "+
 				"change or drop them, or let them read the retired column", strings.Join(readers, ", ")).
-				WithTable(changed.change.After.Table.Name).WithColumn(name).WithRepairSQL(store.GetReaderConsentSQL(column))
+				WithTable(changed.change.After.Table.Name).WithColumn(name).WithRepairSQL(store.GetReaderConfirmationSQL(column))
 		}
 	}
 	return nil

@@ -26,7 +26,7 @@ type Transaction interface {
 	GetWriter() *target.Writer
 	// GetTable returns the subscriber's table for a descriptor.
 	GetTable(schema.TableID) (*target.Table, error)
-	// RequireCopy records that the entry requires a copy. It returns sessionerror.ErrStreamHeld if the stream must pause before the entry.
+	// RequireCopy records that the entry requires a copy. It returns sessionerror.ErrStreamPaused if the stream must pause before the entry.
 	RequireCopy(entry.CopyRequired) error
 	// FinishSourceTransaction ends one of the publisher's transactions, of which a Copy entry has several.
 	FinishSourceTransaction()
@@ -60,7 +60,7 @@ type CopyInput struct {
 	// MayLackPartition reports that an earlier attempt has failed with the SQLSTATE of a row without a partition.
 	MayLackPartition bool
 	// The other fields are those of entry.CopyStart.
-	Departures        []entry.Departure
+	SliceRemovals     []entry.SliceRemoval
 	IntersectedTables []pg.OID
 	omittedLeaves     []entry.RemainingLeaf
 }
@@ -81,7 +81,7 @@ func NewEditor(tx Transaction, options Options) *Editor {
 
 // StartCopy takes the first message of a Copy entry.
 func (e *Editor) StartCopy(start *entry.CopyStart) {
-	e.Copy.Departures, e.Copy.IntersectedTables, e.Copy.omittedLeaves = start.Departures, start.IntersectedTables, start.OmittedLeaves
+	e.Copy.SliceRemovals, e.Copy.IntersectedTables, e.Copy.omittedLeaves = start.SliceRemovals, start.IntersectedTables, start.OmittedLeaves
 }
 
 // PrepareCopyChanges precedes the changes of a Copy entry.

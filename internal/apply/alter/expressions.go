@@ -102,5 +102,5 @@ func (e columnEditor) recordExpression(change *schema.TableChange, table *ddl.Ta
 func (e columnEditor) newExpressionError(table *ddl.Table, source schema.GeneratedColumn, reason string) error {
 	return failure.New(failure.CodeSubscriberSchema, "it is not published, and %s since the table was last replicated; "+
 		"replace it by one with the same expression if that differs, and then confirm it", reason).
-		WithTable(table.Name).WithColumn(source.Name).WithRepairSQL(e.getExpressionConsentSQL(table.FindColumn(source.Name), source))
+		WithTable(table.Name).WithColumn(source.Name).WithRepairSQL(e.getExpressionConfirmationSQL(table.FindColumn(source.Name), source))
 }

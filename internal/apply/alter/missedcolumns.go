@@ -15,7 +15,7 @@ import (
 // The stream omits the DDL of a table outside the slice. When the table returns, the applier derives that DDL from
 // the version with which it left.
 
-// missedChange is the change of a returning table since its departure.
+// missedChange is the change of a returning table since its slice removal.
 type missedChange struct {
 	*schema.TableChange
 	// hasSameAncestors is false if the publisher may have separated the table from its parent, which then need not have the change.
@@ -27,11 +27,11 @@ func (e tableClaimer) readMissedChange(change *schema.TableChange, table *ddl.Ta
 	if table.Ownership.State != store.ObjectRetired || e.mode == config.SchemaChangesNone {
 		return nil, nil
 	}
-	departure, err := e.Store.ID.ReadDeparture(e.SessionContext, e.Store.Conn, table.OID)
+	sliceRemoval, err := e.Store.ID.ReadSliceRemoval(e.SessionContext, e.Store.Conn, table.OID)
 	if err != nil {
 		return nil, err
 	}
-	earlier := departure.Version
+	earlier := sliceRemoval.Version
 	if earlier == nil || earlier.Table.OID != change.GetTableOID() {
 		earlier = table.InferEarlierVersion(change.After)
 	}

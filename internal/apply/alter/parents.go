@@ -169,7 +169,7 @@ func (e partitionEditor) claimParent(parent *parentTable, table *ddl.Table) (isO
 	if !isOwned {
 		refusal, err := tableClaimer(e).findClaimRefusal(change, table)
 		if refusal != nil && change.Parent.IsPublished {
-			if isHandedOver, err := e.isHandedOverWithPartition(table); !isHandedOver {
+			if isOwnershipGranted, err := e.isOwnershipGrantedWithPartition(table); !isOwnershipGranted {
 				return false, cmp.Or(err, error(refusal))
 			}
 		} else if refusal != nil || err != nil {
@@ -187,12 +187,12 @@ func (e partitionEditor) claimParent(parent *parentTable, table *ddl.Table) (isO
 	return err == nil, err
 }
 
-// isHandedOverWithPartition reports whether a table stores no rows itself, and an operator has started the copy into a
+// isOwnershipGrantedWithPartition reports whether a table stores no rows itself, and an operator has started the copy into a
 // listed partition below it. That partition is claimed only after its parents.
-func (e partitionEditor) isHandedOverWithPartition(table *ddl.Table) (bool, error) {
+func (e partitionEditor) isOwnershipGrantedWithPartition(table *ddl.Table) (bool, error) {
 	descendants, err := e.readDescendants(table.OID)
 	hasPartition := slices.ContainsFunc(slices.Collect(maps.Keys(descendants)), func(name schema.TableName) bool {
-		return e.isHandedOver(name) && e.schema.isListedPartition(name)
+		return e.isOwnershipGranted(name) && e.schema.isListedPartition(name)
 	})
 	if !hasPartition || table.PartitionStrategy != 0 {
 		return hasPartition, err
@@ -279,7 +279,7 @@ func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.
 		isFormer := slices.ContainsFunc(parent.change.Parent.FormerPartitions, func(former schema.Partition) bool {
 			return former.OID == ownership.PublisherOID || ownership.PublisherOID == 0 && former.Name == name
 		})
-		isOwned = isOwned || e.schema.isHiddenPartition(name) && e.isHandedOver(name)
+		isOwned = isOwned || e.schema.isHiddenPartition(name) && e.isOwnershipGranted(name)
 		return !isOwned || !isFormer && (!detachesUnlisted || !descendant.IsDirect || e.schema.isListedPartition(name) ||
 			e.schema.findUnlistedParent(ownership.PublisherOID) == parent.change.GetTableOID())
 	})

@@ -97,7 +97,7 @@ func (e columnEditor) checkTreeColumns(change *schema.TableChange, received stor
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed it or no longer publishes it, which the records of its partition tree cannot distinguish, "+
 		"and these objects read it: %s; give the column the publisher's new name, or if it has none, run: %s",
-		strings.Join(readers, ", "), store.GetReaderConsentSQL(table.FindColumn(name).GetOwnerColumnID())).WithTable(table.Name).WithColumn(name)
+		strings.Join(readers, ", "), store.GetReaderConfirmationSQL(table.FindColumn(name).GetOwnerColumnID())).WithTable(table.Name).WithColumn(name)
 }
 
 // checkOwnColumns refuses a subscriber-only column with values whose name has become that of a published column.

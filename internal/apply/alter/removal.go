@@ -86,7 +86,7 @@ func (e rowRemover) applyRemovals(change *schema.TableChange, changed *changedTa
 		}
 	}
 	if len(mergedConditions) > 0 {
-		changed.refill = &refill{condition: strings.Join(mergedConditions, " OR ")}
+		changed.tableRewrite = &tableRewrite{condition: strings.Join(mergedConditions, " OR ")}
 	}
 	return nil
 }
@@ -116,7 +116,7 @@ func (e rowRemover) requireNoDetachedValues(change *schema.TableChange, root *dd
 	}
 	var cause string
 	switch {
-	case e.isHandedOver(root.Name):
+	case e.isOwnershipGranted(root.Name):
 		return nil
 	case removal.IsWithdrawn:
 		cause = "has become unlogged and leaves the slice"

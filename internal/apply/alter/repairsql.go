@@ -63,9 +63,9 @@ func (s *repairState) hasWrittenTable(publisherOID pg.OID) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s.writtenSources)), func(source *schema.Table) bool { return source.OID == publisherOID })
 }
 
-// copyMisreadTables takes the result of a SchemaChange message. Before an operator sees its failure, it adds to the copy
+// requireCopyBeforeManualDDL takes the result of a SchemaChange message. Before an operator sees its failure, it adds to the copy
 // each table whose earlier rows in the entry would have another meaning after that DDL.
-func (e *Editor) copyMisreadTables(err error, changes []*schema.TableChange) error {
+func (e *Editor) requireCopyBeforeManualDDL(err error, changes []*schema.TableChange) error {
 	cause := findSchemaFailure(err)
 	if cause == nil || e.Header.Kind != entry.Copy || e.schema.isRepairHarmless {
 		return err
@@ -83,8 +83,8 @@ func (e *Editor) copyMisreadTables(err error, changes []*schema.TableChange) err
 		}
 	}
 	for _, name := range names {
-		err = e.tx.RequireCopy(entry.CopyRequired{Table: name, Reason: "its pending rows precede a schema change that an operator must make", Mode: entry.CopyModeHold})
-		if !errors.Is(err, sessionerror.ErrStreamHeld) {
+		err = e.tx.RequireCopy(entry.CopyRequired{Table: name, Reason: "its pending rows precede a schema change that an operator must make", Mode: entry.CopyModePause})
+		if !errors.Is(err, sessionerror.ErrStreamPaused) {
 			break
 		}
 	}
@@ -118,7 +118,7 @@ func (e *Editor) RequireVerdict(stop *sessionerror.Stop) error {
 	}
 	inDoubt := *cause
 	inDoubt.Cause += "; the transaction is in doubt, so make none of its changes before the publisher commits it"
-	if !e.schema.isRepairHarmless && cause.Code != failure.CodeSubscriberPrivilege && cause.RepairSQL != "" && !store.IsConsentSQL(cause.RepairSQL) {
+	if !e.schema.isRepairHarmless && cause.Code != failure.CodeSubscriberPrivilege && cause.RepairSQL != "" && !store.IsConfirmationSQL(cause.RepairSQL) {
 		inDoubt.RepairSQL = ""
 		inDoubt.Cause += "; the repair SQL appears then"
 	}

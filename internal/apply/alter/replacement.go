@@ -15,8 +15,8 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// writeWithoutTriggers calls write, which deletes or inserts the rows of a refill. The publisher has done neither.
-func (e *ddlRunner) writeWithoutTriggers(staged *refill, write func() error) error {
+// writeWithoutTriggers calls write, which deletes or inserts the rows of a table rewrite. The publisher has done neither.
+func (e *ddlRunner) writeWithoutTriggers(staged *tableRewrite, write func() error) error {
 	if staged.triggers.StartSQL == "" {
 		return write()
 	}
@@ -31,13 +31,13 @@ func (e *ddlRunner) writeWithoutTriggers(staged *refill, write func() error) err
 	return e.executeSQL(staged.triggers.EndSQL)
 }
 
-// installRefill inserts the staged rows. Triggers may miss that only if the rewrite alone explains how those differ from the
+// installTableRewrite inserts the staged rows. Triggers may miss that only if the rewrite alone explains how those differ from the
 // previous rows. Otherwise its transaction or a trigger has changed some.
-func (e *ddlRunner) installRefill(staged *refill) error {
+func (e *ddlRunner) installTableRewrite(staged *tableRewrite) error {
 	if staged.triggers.StartSQL != "" {
 		columns := append(staged.previous.ListRewrittenColumns(staged.change, staged.triggers.MayChangeRows),
 			staged.triggers.SelectColumns(staged.previous.ListRewrittenColumns(staged.change, true))...)
-		if areEqual, err := e.compareRefill(staged, slices.Compact(slices.Sorted(slices.Values(columns)))); err != nil {
+		if areEqual, err := e.compareTableRewrite(staged, slices.Compact(slices.Sorted(slices.Values(columns)))); err != nil {
 			return err
 		} else if !areEqual || staged.hasUpdates {
 			return newTriggerError(staged.change, staged.previous, "the rows of its rewrite have other changes too, which its triggers must see")
@@ -48,7 +48,7 @@ func (e *ddlRunner) installRefill(staged *refill) error {
 	}
 	endSQL, err := e.suspendConstraints(staged, staged.previous.ListRewrittenColumns(staged.change, staged.hasUpdates))
 	if err == nil {
-		err = e.writeWithoutTriggers(staged, func() error { return e.insertRefill(staged) })
+		err = e.writeWithoutTriggers(staged, func() error { return e.insertTableRewrite(staged) })
 	}
 	if err != nil || endSQL == "" {
 		return err
@@ -66,12 +66,12 @@ func getRewriteID(change *schema.TableChange) pg.OID {
 func newTriggerError(change *schema.TableChange, table *ddl.Table, reason string) *failure.Error {
 	return failure.New(failure.CodeSubscriberSchema, "%s; all of its rows must be deleted and inserted again, so either disable its replica triggers "+
 		"until the subscription has continued, or let them fire for every row", reason).
-		WithTable(table.Name).WithRepairSQL(store.GetTriggerConsentSQL(table.OID, getRewriteID(change)))
+		WithTable(table.Name).WithRepairSQL(store.GetTriggerConfirmationSQL(table.OID, getRewriteID(change)))
 }
 
 // readTriggers returns the triggers that must not fire while a change replaces the rows of table.
 func (e *ddlRunner) readTriggers(change *schema.TableChange, table *ddl.Table) (ddl.Suspension, error) {
-	if hasConsent, err := e.Store.HasTriggerConsent(e.SessionContext, table.OID, getRewriteID(change)); hasConsent || err != nil {
+	if hasConfirmation, err := e.Store.HasTriggerConfirmation(e.SessionContext, table.OID, getRewriteID(change)); hasConfirmation || err != nil {
 		return ddl.Suspension{}, err
 	}
 	return ddl.ReadTriggerSuspension(e.SessionContext, e.Store.Conn, table.OID)
@@ -89,32 +89,32 @@ func (e *ddlRunner) deleteReplacedRows(table *ddl.Table, condition string) error
 }
 
 // formatStagedRows returns the text after FROM that selects the new rows.
-func (r *refill) formatStagedRows() string {
+func (r *tableRewrite) formatStagedRows() string {
 	if r.table == nil {
 		return r.previousName.Quote() + " WHERE false"
 	}
 	return r.stagedName.Quote()
 }
 
-// compareRefill reports whether the previous rows equal the staged ones in columns.
-func (e *ddlRunner) compareRefill(staged *refill, columns []string) (bool, error) {
+// compareTableRewrite reports whether the previous rows equal the staged ones in columns.
+func (e *ddlRunner) compareTableRewrite(staged *tableRewrite, columns []string) (bool, error) {
 	return staged.previous.CompareRows(e.SessionContext, e.Store.Conn, staged.change, staged.previousName.Quote(), staged.formatStagedRows(), columns)
 }
 
 // saveSurplusRows saves the previous rows that have no later version, such as those that the subscriber has inserted.
-func (e *ddlRunner) saveSurplusRows(staged *refill) error {
+func (e *ddlRunner) saveSurplusRows(staged *tableRewrite) error {
 	rowsSQL := staged.previous.FormatSurplusRows(staged.change, staged.previousName.Quote(), staged.formatStagedRows(), staged.hasUpdates || staged.triggers.MayChangeRows)
 	saver := target.Saver{SubscriptionID: int64(e.Store.ID), ColumnTable: staged.previousName.Quote()}
 	return e.executeSQL(target.FormatBulkExecution(saver.ListStagedReadStatements(staged.previous.OID, rowsSQL, target.SaveDeleted)))
 }
 
 // suspendConstraints drops the NOT VALID constraints if those of columns that they read keep their values. It returns the SQL that adds them again, or "".
-func (e *ddlRunner) suspendConstraints(staged *refill, columns []string) (endSQL string, err error) {
+func (e *ddlRunner) suspendConstraints(staged *tableRewrite, columns []string) (endSQL string, err error) {
 	constraints, err := ddl.ReadConstraintSuspension(e.SessionContext, e.Store.Conn, staged.previous.OID)
 	if constraints.StartSQL == "" {
 		return "", err
 	}
-	if areEqual, err := e.compareRefill(staged, constraints.SelectColumns(columns)); !areEqual {
+	if areEqual, err := e.compareTableRewrite(staged, constraints.SelectColumns(columns)); !areEqual {
 		return "", err
 	}
 	// Without an exact definition or the privilege, only a row that violates a constraint is a conflict.
@@ -134,7 +134,7 @@ func newUnvalidatedRestoration(createSQL string, table pg.OID) ddl.Statement {
 	return statement
 }
 
-func (e *ddlRunner) insertRefill(staged *refill) error {
+func (e *ddlRunner) insertTableRewrite(staged *tableRewrite) error {
 	source := staged.table.Source
 	statements := staged.table.ShareRows(func(tables ...string) []string {
 		insertion := staged.pairing.FormatInsertion(source.Name.Quote(), tables[0], tables[1],

@@ -27,7 +27,7 @@ func (e tableClaimer) retireTable(table *ddl.Table, publisherOID pg.OID) error {
 	return e.Store.RetireTable(e.SessionContext, table.OID, publisherOID)
 }
 
-// retireDepartedTable retires the table of a change that leaves the slice. One that is still retired has not been copied since its last departure.
+// retireDepartedTable retires the table of a change that leaves the slice. One that is still retired has not been copied since its last slice removal.
 func (e tableClaimer) retireDepartedTable(table *ddl.Table, change *schema.TableChange) error {
 	if table.Ownership.State == store.ObjectRetired {
 		return nil
@@ -38,7 +38,7 @@ func (e tableClaimer) retireDepartedTable(table *ddl.Table, change *schema.Table
 	if err := e.trackUnappliedChange(table, change.GetTableOID()); err != nil {
 		return err
 	}
-	return e.Store.AddDeparture(e.SessionContext, table.OID, store.Departure{Version: change.Before})
+	return e.Store.AddSliceRemoval(e.SessionContext, table.OID, store.SliceRemoval{Version: change.Before})
 }
 
 func (e tableClaimer) finishRetirements() error {
@@ -247,7 +247,7 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 		return err
 	}
 	if e.mode == config.SchemaChangesAll {
-		return e.ForgetDeparture(table.Ownership.PublisherOID)
+		return e.ForgetSliceRemoval(table.Ownership.PublisherOID)
 	}
 	ownership := store.Ownership{State: store.ObjectRetired}
 	if e.MayGetPreparedRows[table.Ownership.PublisherOID] {
@@ -255,7 +255,7 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 	} else if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
 		return err
 	}
-	if departure, err := e.Store.ID.ReadDeparture(e.SessionContext, e.Store.Conn, table.OID); departure.SavedColumns != nil || err != nil {
+	if sliceRemoval, err := e.Store.ID.ReadSliceRemoval(e.SessionContext, e.Store.Conn, table.OID); sliceRemoval.SavedColumns != nil || err != nil {
 		return err
 	}
 	var name schema.TableName
@@ -289,7 +289,7 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 		}
 	}
 	if err == nil {
-		err = e.Store.AddDeparture(e.SessionContext, table.OID, store.Departure{SavedColumns: savedColumns})
+		err = e.Store.AddSliceRemoval(e.SessionContext, table.OID, store.SliceRemoval{SavedColumns: savedColumns})
 	}
 	if err == nil && ownership.PublisherOID != 0 {
 		err = e.Store.AddTables(e.SessionContext, name)

@@ -53,10 +53,10 @@ func (e *Editor) ApplySchemaChange(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	if len(parsed) == 1 && parsed[0].IsRefillNotice() {
+	if len(parsed) == 1 && parsed[0].IsTableRewriteNotice() {
 		changed := e.schema.changedTables[parsed[0].GetTableOID()]
-		if parsed[0].EndsRefill {
-			return e.FinishRefill(changed)
+		if parsed[0].EndsTableRewrite {
+			return e.FinishTableRewrite(changed)
 		} else if len(parsed[0].UpdatedColumns) > 0 {
 			changed.markColumnsUpdated(parsed[0].UpdatedColumns)
 		}
@@ -81,21 +81,21 @@ func (e *Editor) ApplySchemaChange(message entry.Message) error {
 	}
 	for _, change := range changes {
 		if err == nil {
-			err = e.FinishRefill(e.schema.changedTables[change.GetTableOID()])
+			err = e.FinishTableRewrite(e.schema.changedTables[change.GetTableOID()])
 		}
 	}
 	if err != nil {
 		return err
 	}
 	if len(changes) == 1 && changes[0].AddedValue != nil {
-		return e.copyMisreadTables(e.applyAddedColumn(changes[0]), changes)
+		return e.requireCopyBeforeManualDDL(e.applyAddedColumn(changes[0]), changes)
 	}
 	if len(changes) != 1 || !changes[0].HasRemoval(schema.RemovalTruncated) {
 		// The message starts a transaction. In a Copy entry, the deferred checks of earlier ones use the old names.
 		e.tx.FinishSourceTransaction()
 	}
-	return e.copyMisreadTables(e.tx.RunQueries(func() error {
-		if err := e.recordDepartures(changes); err != nil {
+	return e.requireCopyBeforeManualDDL(e.tx.RunQueries(func() error {
+		if err := e.recordSliceRemovals(changes); err != nil {
 			return err
 		}
 		return schemaEditor{newDDLRunner(e, changes...)}.applyChanges()
@@ -150,7 +150,7 @@ func (e *Editor) requirePreparedChanges(changes []*schema.TableChange) error {
 		}
 		if !isPrepared {
 			return e.tx.RequireCopy(entry.CopyRequired{
-				Table: change.After.Table.Name, Reason: "a transaction was prepared without its schema change", Mode: entry.CopyModeHold,
+				Table: change.After.Table.Name, Reason: "a transaction was prepared without its schema change", Mode: entry.CopyModePause,
 			})
 		}
 	}

@@ -147,7 +147,7 @@ func (e schemaEditor) omitReadyTables() {
 				return false
 			}
 			table := e.catalog.Tables[change.After.Table.Name]
-			return e.isHandedOver(table.Name) || !table.IsPartition && !table.HasChildren &&
+			return e.isOwnershipGranted(table.Name) || !table.IsPartition && !table.HasChildren &&
 				(table.Follows(change.GetTableOID()) || change.IsListed && table.Ownership.State == store.ObjectLocal)
 		})
 	}

@@ -193,7 +193,7 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 	// A copy can replace the rename of an independent table only.
 	needsFreeName := renamed != nil && (change.Parent != nil || len(renamed.Ancestors) > 0 || renamed.PartitionStrategy != 0)
 	if needsFreeName && occupant.Ownership.State != store.ObjectLocal {
-		if err := tableClaimer(e).requireNoLaterRows(occupant); err != nil && !e.isHandedOver(occupant.Name) {
+		if err := tableClaimer(e).requireNoLaterRows(occupant); err != nil && !e.isOwnershipGranted(occupant.Name) {
 			return err
 		}
 		return e.releaseName(occupant)
@@ -201,7 +201,7 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 	if occupant.Follows(oid) && (hasOtherRole(change, occupant) || e.isUncopiedRoot(change, occupant)) {
 		return e.releaseName(occupant)
 	}
-	if e.isHandedOver(occupant.Name) && !needsFreeName {
+	if e.isOwnershipGranted(occupant.Name) && !needsFreeName {
 		return nil
 	}
 	if isMember, err := e.isMemberOfOtherTable(change, occupant); err != nil {

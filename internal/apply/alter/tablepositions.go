@@ -15,10 +15,10 @@ import (
 )
 
 // A PREPARE that the relay sends again must have the rows that it had before. This file records the copies and the
-// departures of tables from which the relay derives those; see protocol.TablePosition.
+// slice removals of tables from which the relay derives those; see protocol.TablePosition.
 
-// recordDepartures disregards a table whose changes the stream omits, or whose rows an operator has given up.
-func (e *Editor) recordDepartures(changes []*schema.TableChange) error {
+// recordSliceRemovals disregards a table whose changes the stream omits, or whose rows an operator has given up.
+func (e *Editor) recordSliceRemovals(changes []*schema.TableChange) error {
 	if e.Header.Kind == entry.Prepare || e.Sequencer.GetSettings().Generation == 0 {
 		return nil
 	}
@@ -43,7 +43,7 @@ func (e *Editor) recordDepartures(changes []*schema.TableChange) error {
 		}
 		if lsn, hasUnresolvedPrepare := getPosition(); hasUnresolvedPrepare {
 			e.tx.GetConnection().MayGetPreparedRows[change.GetTableOID()] = true
-			if err := e.tx.GetConnection().Store.RecordDeparture(e.tx.GetConnection().SessionContext, entry.Departure{Table: change.GetTableOID(), LSN: lsn, StoredLSN: storedLSN}); err != nil {
+			if err := e.tx.GetConnection().Store.RecordSliceRemoval(e.tx.GetConnection().SessionContext, entry.SliceRemoval{Table: change.GetTableOID(), LSN: lsn, StoredLSN: storedLSN}); err != nil {
 				return err
 			}
 		}
@@ -73,15 +73,15 @@ func (e partitionEditor) mayGetRowsThroughRoot(parent *parentTable, table, parti
 	return !*parent.hasNoPreparedRows, nil
 }
 
-// hasReceivedEarlierPrepares reports whether each PREPARE before a departure is below the position, and the stream has omitted none of
-// its tables. For a Copy entry, the stream must have been held at the entry of its departures.
+// hasReceivedEarlierPrepares reports whether each PREPARE before a slice removal is below the position, and the stream has omitted none of
+// its tables. For a Copy entry, the stream must have been held at the entry of its slice removals.
 func (e *ddlRunner) hasReceivedEarlierPrepares() bool {
 	settings := e.getSettings()
 	if !settings.IsTwoPhase || e.header.Kind != entry.Commit && e.header.Kind != entry.Copy {
 		return false
 	}
 	return !slices.ContainsFunc(settings.CopyTables, func(pending entry.PendingCopy) bool {
-		return pending.Mode != entry.CopyModeHold || slices.ContainsFunc(e.departures, func(departure entry.Departure) bool { return departure.LSN != pending.LSN })
+		return pending.Mode != entry.CopyModePause || slices.ContainsFunc(e.sliceRemovals, func(sliceRemoval entry.SliceRemoval) bool { return sliceRemoval.LSN != pending.LSN })
 	})
 }
 

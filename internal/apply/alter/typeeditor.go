@@ -34,7 +34,7 @@ func (e *ddlRunner) bindTypes(catalog *ddl.Catalog) error {
 		}
 	}
 	catalog.BindTypes(e.changes, func(change *schema.TableChange, table *ddl.Table) bool {
-		return table.Follows(change.GetTableOID()) || change.IsListed || e.isHandedOver(table.Name)
+		return table.Follows(change.GetTableOID()) || change.IsListed || e.isOwnershipGranted(table.Name)
 	})
 	return nil
 }

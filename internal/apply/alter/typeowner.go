@@ -42,7 +42,7 @@ func (e *ddlRunner) findTypeOwner(name schema.TableName, typeNames []string) (ow
 	}
 	var handedNames []string
 	for _, change := range e.messageChanges {
-		if change.After != nil && e.isHandedOver(change.After.Table.Name) {
+		if change.After != nil && e.isOwnershipGranted(change.After.Table.Name) {
 			handedNames = append(handedNames, change.After.Table.Name.Quote())
 		}
 	}

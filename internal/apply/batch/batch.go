@@ -111,7 +111,7 @@ func (b *batcher) planBuffered(planner *plan.Planner, rows *plan.Batch) error {
 func (b *batcher) PlanPrepare(header *entry.Header, maxIndex schedule.CommitIndex) (schedule.Changes, order.Keys, error) {
 	b.hasPrepares = true
 	changeCount := len(b.Buffered.Changes)
-	prepare := &PrepareTransaction{Header: *header, LastDepartureLSN: b.Tables.LastDepartureLSN}
+	prepare := &PrepareTransaction{Header: *header, LastSliceRemovalLSN: b.Tables.LastSliceRemovalLSN}
 	prepare.rows = plan.NewBatch(b.openSequence+1, b.replays.isRowByRow(time.Now()), changeCount)
 	if err := b.planBuffered(&b.preparePlanner, prepare.rows); err != nil {
 		return schedule.Changes{}, nil, err

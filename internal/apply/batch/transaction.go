@@ -69,8 +69,8 @@ func (b *batchTransaction) describeFailure(err error) error {
 // PrepareTransaction is one Prepare entry.
 type PrepareTransaction struct {
 	plannedRows
-	Header           entry.Header
-	LastDepartureLSN pg.LSN // see connection.Control
+	Header              entry.Header
+	LastSliceRemovalLSN pg.LSN // see connection.Control
 }
 
 func (p *PrepareTransaction) queueFirstStatement(conn *pipeline.Conn, id store.ID) {
@@ -80,7 +80,7 @@ func (p *PrepareTransaction) queueFirstStatement(conn *pipeline.Conn, id store.I
 // QueueStart queues the marker, and parses PREPARE TRANSACTION as the unnamed statement.
 func (p *PrepareTransaction) QueueStart(conn *pipeline.Conn, id store.ID, wakeLock store.WakeLock) {
 	id.QueueMarker(conn, p.Header.LSN, order.NewIdentity(p.Header.Time), wakeLock)
-	if p.Header.LSN < p.LastDepartureLSN {
+	if p.Header.LSN < p.LastSliceRemovalLSN {
 		id.QueueResentTransaction(conn, p.Header.LSN)
 	}
 	conn.ParseUnnamed(store.GetPrepareSQL(p.Header.GID))

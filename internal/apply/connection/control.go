@@ -20,12 +20,12 @@ type Control struct {
 	ProcessContext   context.Context
 	SessionContext   context.Context
 	Activity         *Activity
-	// LastDepartureLSN is above the Prepare entries that can have rows of a retired table.
-	LastDepartureLSN pg.LSN
-	IsDeparted       map[pg.OID]bool // the publisher's OIDs of such tables
-	// MayGetPreparedRows has those of IsDeparted whose departure follows a PREPARE and precedes its verdict.
+	// LastSliceRemovalLSN is above the Prepare entries that can have rows of a retired table.
+	LastSliceRemovalLSN pg.LSN
+	IsDeparted          map[pg.OID]bool // the publisher's OIDs of such tables
+	// MayGetPreparedRows has those of IsDeparted whose slice removal follows a PREPARE and precedes its verdict.
 	MayGetPreparedRows map[pg.OID]bool
-	IsForgotten        map[pg.OID]bool          // by ForgetDeparture
+	IsForgotten        map[pg.OID]bool          // by ForgetSliceRemoval
 	TablePositions     []protocol.TablePosition // at the start of the session
 }
 

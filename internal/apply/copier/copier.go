@@ -72,7 +72,7 @@ type Options struct {
 	NeedsNewSnapshot bool
 
 	FollowsSchema      bool // schema_changes is not "none"
-	IsHeld             bool // no entry is applied until the copy commits
+	IsPaused           bool // no entry is applied until the copy commits
 	MaxConnectionCount int
 	MaxBytesPerSecond  int64 // 0 for no limit
 }
@@ -110,7 +110,7 @@ func Load(ctx context.Context, options Options) (*Result, error) {
 		startTime := time.Now()
 		result, err := l.runPass(ctx)
 		duration := time.Since(startTime)
-		if err != nil || l.IsHeld || duration < maxFinalPassDuration || previousDuration != 0 && duration >= previousDuration {
+		if err != nil || l.IsPaused || duration < maxFinalPassDuration || previousDuration != 0 && duration >= previousDuration {
 			return result, err
 		}
 		previousDuration = duration

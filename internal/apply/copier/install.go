@@ -136,9 +136,9 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 		return "", err
 	}
 	table.isSuccessor = !r.policy.IsInitial && table.isSuccessorOf(history)
-	table.history, table.isRecreated, table.hasUnknownKeys, table.departure = history, false, false, store.Departure{}
+	table.history, table.isRecreated, table.hasUnknownKeys, table.sliceRemoval = history, false, false, store.SliceRemoval{}
 	if history.IsRetired {
-		if table.departure, err = r.policy.StoreID.ReadDeparture(ctx, conn, destination.OID); err != nil {
+		if table.sliceRemoval, err = r.policy.StoreID.ReadSliceRemoval(ctx, conn, destination.OID); err != nil {
 			return "", err
 		}
 	}

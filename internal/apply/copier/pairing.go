@@ -15,7 +15,7 @@ const pairingRemedy = "delete the subscriber's rows to discard these values, or 
 
 // listLocalColumns returns the columns whose values the publisher has never had. It follows GetClaimSQL.
 func (t *stagedTable) listLocalColumns() []string {
-	return slices.DeleteFunc(slices.Clone(t.history.LocalColumns), func(name string) bool { return slices.Contains(t.departure.SavedColumns, name) })
+	return slices.DeleteFunc(slices.Clone(t.history.LocalColumns), func(name string) bool { return slices.Contains(t.sliceRemoval.SavedColumns, name) })
 }
 
 // checkPairing reports whether equal keys prove that a stored and a new row are versions of one row. If they do not, checkSQL is
@@ -23,10 +23,10 @@ func (t *stagedTable) listLocalColumns() []string {
 func (r *Result) checkPairing(table *stagedTable, generator target.CopyGenerator) (isProven bool, checkSQL string) {
 	history := table.history
 	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), generator.Table); {
-	case r.policy.IsInitial && history.IsReplicated && !history.HasPairingConsent:
+	case r.policy.IsInitial && history.IsReplicated && !history.HasPairingConfirmation:
 		return false, generator.GetLocalValueCheckSQL(failure.New(failure.CodeSubscriberSchema, "its rows have values in subscriber-only columns, and a resync "+
 			"cannot tell whether their keys were changed or reused; repeat such changes on the subscriber, and then confirm that all tables pair their rows "+
-			"by the present keys, as `resync --pair-by-key` does").WithRepairSQL(r.policy.StoreID.GetPairingConsentSQL()))
+			"by the present keys, as `resync --pair-by-key` does").WithRepairSQL(r.policy.StoreID.GetPairingConfirmationSQL()))
 	case r.policy.IsRequested(table.source.Name):
 	case table.isSuccessor:
 		return false, generator.GetLocalValueCheckSQL(failure.New(failure.CodeCopyRequired, "another table of the publisher has taken its name, "+
@@ -45,11 +45,11 @@ func (r *Result) checkPairing(table *stagedTable, generator target.CopyGenerator
 func (r *Result) getKeptRowCheckSQL(table *stagedTable, generator target.CopyGenerator, rows string) string {
 	history := table.history
 	keepsRows := table.plan.OmitsDeletes || r.policy.KeepsPartitions && (history.HasRetainedRows || parseTableChange(table.plan).IsPartitioned)
-	if !r.policy.IsInitial || !history.IsReplicated || history.HasRemovalConsent || !keepsRows {
+	if !r.policy.IsInitial || !history.IsReplicated || history.HasRemovalConfirmation || !keepsRows {
 		return ""
 	}
 	cause := failure.New(failure.CodeRetainedRows, "the resync would delete rows that the subscription has kept of removed partitions or unpublished deletes, "+
 		"or that the publisher has removed since; `resync --remove-kept-rows` or the repair SQL lets it move them to pgfanout.saved_rows").
-		WithTable(table.source.Name).WithRepairSQL(r.policy.StoreID.GetRemovalConsentSQL(generator.OID))
+		WithTable(table.source.Name).WithRepairSQL(r.policy.StoreID.GetRemovalConfirmationSQL(generator.OID))
 	return generator.GetLocalRowCheckSQL(rows, target.LocalRows{Conditions: []string{"true"}}, target.ReleasedRows{}, cause)
 }

@@ -157,7 +157,7 @@ func (e *PauseError) Error() string {
 // requestPause returns a *PauseError or nil.
 func (l *loader) requestPause(tables []*stagedTable) error {
 	for _, table := range tables {
-		if !l.IsHeld && table.plan.IsPauseSufficient && table.restartCount >= minRestartCount {
+		if !l.IsPaused && table.plan.IsPauseSufficient && table.restartCount >= minRestartCount {
 			return &PauseError{Table: table.source.Name}
 		}
 	}

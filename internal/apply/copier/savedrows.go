@@ -43,7 +43,7 @@ func (r *Result) listSavedColumns(table *stagedTable) (indexes []int) {
 // getSaver follows GetClaimSQL. The rows of a retired table whose name another table has taken need no saving if a new table has a copy
 // of them, or if the subscription drops such tables. The guard of the retirement has then found no later row.
 func (r *Result) getSaver(table *stagedTable) target.Saver {
-	isDisposable := table.departure.SavedColumns != nil || r.policy.DropsTables && table.history.IsRetired && table.isSuccessor
+	isDisposable := table.sliceRemoval.SavedColumns != nil || r.policy.DropsTables && table.history.IsRetired && table.isSuccessor
 	if isDisposable && !r.policy.IsRequested(table.source.Name) {
 		return target.Saver{}
 	}

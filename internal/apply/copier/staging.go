@@ -48,9 +48,9 @@ type stagedTable struct {
 	// isReplacement reports that the staging table has the definition of destination, and gets its indexes.
 	isReplacement bool
 	// isSuccessor reports that the subscriber's rows are from another table of the publisher. GetClaimSQL sets it.
-	isSuccessor bool
-	history     store.TableHistory // as of GetClaimSQL
-	departure   store.Departure
+	isSuccessor  bool
+	history      store.TableHistory // as of GetClaimSQL
+	sliceRemoval store.SliceRemoval
 	// foreignColumns is as in target.MergeOptions. FindForeignColumns sets it.
 	foreignColumns []int
 	// isRecreated reports that the table has been replaced or unlogged, so the log may lack changes of its keys.
@@ -236,7 +236,7 @@ func (l *loader) reportRound(tables []*stagedTable) {
 }
 
 // tracksKeys reports whether the Copy entry stands for skipped entries, and so repeats their changes of keys.
-func (l *loader) tracksKeys() bool { return l.IsHeld && !l.Policy.IsInitial }
+func (l *loader) tracksKeys() bool { return l.IsPaused && !l.Policy.IsInitial }
 
 // inspectTable reads the subscriber's table, and refuses it before any row is transferred.
 func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinations *modelCache) error {
@@ -288,7 +288,7 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	var isRefused bool
 	// The skipped entries may detach and empty a partition, or drop a parent, so only the switch refuses its rows.
 	const isDeferredSQL = "($1 AND (SELECT relispartition OR relhassubclass FROM pg_catalog.pg_class WHERE oid = $2))"
-	row := l.Conn.QueryRow(ctx, "SELECT NOT "+isDeferredSQL+" AND "+guard.Condition, l.IsHeld && !l.Policy.IsInitial, destination.OID)
+	row := l.Conn.QueryRow(ctx, "SELECT NOT "+isDeferredSQL+" AND "+guard.Condition, l.IsPaused && !l.Policy.IsInitial, destination.OID)
 	if err = row.Scan(&isRefused); err == nil && isRefused {
 		return guard.Failure
 	}
@@ -308,7 +308,7 @@ func (l *loader) createStagingTables(ctx context.Context, result *Result, unfini
 		return err
 	}
 	// The other changes of a held stream would become visible later than the swapped rows.
-	result.ShouldSwap = (l.Policy.IsInitial || !l.IsHeld) && sumSizes(result.tables) >= minSwapSize && len(result.tables) <= maxSwapTableCount &&
+	result.ShouldSwap = (l.Policy.IsInitial || !l.IsPaused) && sumSizes(result.tables) >= minSwapSize && len(result.tables) <= maxSwapTableCount &&
 		!slices.ContainsFunc(result.tables, func(table *stagedTable) bool {
 			return table.destination == nil || l.finished[table.source.Name] != nil && !table.isReplacement
 		})

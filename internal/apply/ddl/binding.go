@@ -88,9 +88,9 @@ func (c *Catalog) BindTypes(changes []*schema.TableChange, isProvided func(*sche
 			c.bindings[t.OID] = named
 			named.Ownership.PublisherOID = t.OID
 			// A column that the applier has added does not show that an operator meant the type for it.
-			isHandedOver := slices.ContainsFunc(users, func(column *Column) bool { return !column.IsCreatedInOwner }) &&
+			isOwnershipGranted := slices.ContainsFunc(users, func(column *Column) bool { return !column.IsCreatedInOwner }) &&
 				table.Ownership.State != store.ObjectCreated && isProvided(change, table)
-			if named.Ownership.State == store.ObjectLocal && (named.Record.IsUnused || isHandedOver) {
+			if named.Ownership.State == store.ObjectLocal && (named.Record.IsUnused || isOwnershipGranted) {
 				named.Ownership.State = store.ObjectProvided
 			}
 		}

@@ -35,8 +35,8 @@ func (t *Table) findCounterpart(publisherTable pg.OID, number int16, name string
 	return t.FindColumn(name)
 }
 
-// isLeftover reports whether a column has the values of one that is no longer published.
-func isLeftover(change *schema.TableChange, table *Table, column *Column) bool {
+// hasUnpublishedValues reports whether a column has the values of one that is no longer published.
+func hasUnpublishedValues(change *schema.TableChange, table *Table, column *Column) bool {
 	numbers := table.Records[change.After.Table.OID]
 	return table.IsColumnReplicated(column) &&
 		!slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool { return numbers[after.Number] == column.Number })
@@ -45,7 +45,7 @@ func isLeftover(change *schema.TableChange, table *Table, column *Column) bool {
 // LacksColumn reports whether a new column must be added, because its name is free or belongs to a retired column.
 func (t *Table) LacksColumn(change *schema.TableChange, added schema.Column) bool {
 	column := t.FindColumn(added.Name)
-	return column == nil || isLeftover(change, t, column) && (change.Before != nil || column.IsDropped)
+	return column == nil || hasUnpublishedValues(change, t, column) && (change.Before != nil || column.IsDropped)
 }
 
 // AddColumns adds the missing columns and the new fields of their types. It follows RenameColumns.
@@ -175,7 +175,7 @@ func (g *Generator) RenameColumns(change *schema.TableChange) {
 		case occupant == nil:
 		case !table.IsColumnReplicated(occupant):
 			copyReason.LocalColumn = after.Name
-		case isLeftover(change, table, occupant):
+		case hasUnpublishedValues(change, table, occupant):
 			g.releaseColumnName(table, occupant)
 		}
 		g.recordFormerName(column, false)

@@ -37,7 +37,7 @@ func (c *Catalog) ListConversions(change *schema.TableChange) (conversions []Con
 		}
 		before := findEarlierColumn(change, after)
 		if before != nil && (c.hadTypeOf(column, *before) || c.hasBaseTypeOf(column, *before)) && hasChangedType(change, after) ||
-			before == nil && !column.isWiderThan(after) && !c.hasBaseTypeOf(column, after) && (isLeftover(change, table, column) || column.IsCreated) {
+			before == nil && !column.isWiderThan(after) && !c.hasBaseTypeOf(column, after) && (hasUnpublishedValues(change, table, column) || column.IsCreated) {
 			conversions = append(conversions, Conversion{column, after})
 		}
 	}

@@ -50,7 +50,7 @@ func (g *Generator) DropMissedColumns(change *schema.TableChange) {
 		if !g.FollowsAll || column == nil || !slices.Contains(change.DroppedColumns, before.Number) {
 			continue
 		}
-		if index := after.FindColumn(column.Name); index < 0 || !change.IsColumnNew(after.Columns[index].Number) && isLeftover(change, table, column) {
+		if index := after.FindColumn(column.Name); index < 0 || !change.IsColumnNew(after.Columns[index].Number) && hasUnpublishedValues(change, table, column) {
 			g.followDrop(table, column)
 			g.Statements[len(g.Statements)-1].IgnoredStates = []string{classAccessRuleViolation, stateDependentObjects}
 		}

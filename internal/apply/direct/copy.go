@@ -94,8 +94,8 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	}
 	w.alteredTables = start.AlteredTables
 	w.editor.StartCopy(&start)
-	for _, departure := range start.Departures {
-		w.MayGetPreparedRows[departure.Table] = true
+	for _, sliceRemoval := range start.SliceRemovals {
+		w.MayGetPreparedRows[sliceRemoval.Table] = true
 	}
 	w.claimedTables = map[schema.TableName]*target.Table{}
 	w.installedTables = map[schema.TableName]bool{}
@@ -351,7 +351,7 @@ func (w *copyWriter) finishCopy() error {
 		w.writer.Conn.ParseUnnamed(store.GetAcceptanceSQL(source.Name))
 		w.writer.Conn.QueueUnnamed()
 	}
-	w.Store.ID.QueueConsentReset(w.writer.Conn)
+	w.Store.ID.QueueConfirmationReset(w.writer.Conn)
 	w.Store.ID.QueueFormerColumnRemoval(w.writer.Conn)
 	w.queueTablePositions()
 	w.Store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)

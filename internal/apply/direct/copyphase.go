@@ -67,7 +67,7 @@ func (a *CopyAttempt) PauseStream(sequencer *order.Sequencer) error {
 	isCancelable := slices.ContainsFunc(sequencer.GetSettings().CopyTables, func(pending entry.PendingCopy) bool {
 		return pending.Table == a.PausingTable && pending.IsCancelable
 	})
-	sequencer.AddPendingCopy(entry.PendingCopy{Table: a.PausingTable, Mode: entry.CopyModeHold, IsCancelable: isCancelable})
+	sequencer.AddPendingCopy(entry.PendingCopy{Table: a.PausingTable, Mode: entry.CopyModePause, IsCancelable: isCancelable})
 	return cmp.Or(sequencer.StoreState(), order.NewRestart("the stream pauses for the copy of table %s", a.PausingTable))
 }
 
@@ -89,9 +89,9 @@ func (a *CopyAttempt) FinishSession(err error, hasReachedCopyEntry bool) error {
 		a.wasSwitchRefused = true
 	}
 	switch {
-	case !hasReachedCopyEntry && (isLockTimeout || needsReplay || order.IsRestart(err) && !errors.Is(err, sessionerror.ErrStreamHeld)):
+	case !hasReachedCopyEntry && (isLockTimeout || needsReplay || order.IsRestart(err) && !errors.Is(err, sessionerror.ErrStreamPaused)):
 		// A new snapshot would move the Copy entry to the end of the backlog, which can have further restarts.
-	case isLockTimeout && a.Settings.IsHeld(): // no other table could stream before the next attempt
+	case isLockTimeout && a.Settings.IsPaused(): // no other table could stream before the next attempt
 	case errors.Is(err, copier.ErrStagingLost):
 		a.Phase = copyRepairing
 		return order.NewRestart("%v", err)
@@ -108,7 +108,7 @@ func (a *CopyAttempt) FinishSession(err error, hasReachedCopyEntry bool) error {
 		a.Phase = copyReloading
 		a.wasReloaded = true
 		return order.NewBoundedRestart("%v", err)
-	case sessionerror.IsRejection(err) || errors.Is(err, sessionerror.ErrStreamHeld):
+	case sessionerror.IsRejection(err) || errors.Is(err, sessionerror.ErrStreamPaused):
 		a.Phase = copyReloading
 	default:
 		a.Phase = copyRefreshing

@@ -23,7 +23,7 @@ func TestRestartBeforeTheCopyEntryKeepsTheSnapshot(t *testing.T) {
 		"restart at the Copy entry":      {order.NewRestart("test"), true, copyRefreshing},
 		"lock timeout of the Copy entry": {&locks.TimeoutError{}, true, copyRefreshing},
 		"failed connection":              {io.EOF, false, copyRefreshing},
-		"held stream":                    {sessionerror.ErrStreamHeld, false, copyReloading},
+		"held stream":                    {sessionerror.ErrStreamPaused, false, copyReloading},
 		"outdated table":                 {protocol.NewError(protocol.CodeCopyOutdated, "DDL"), false, copyRepairing},
 		"lost rows":                      {copier.ErrStagingLost, true, copyRepairing},
 	} {

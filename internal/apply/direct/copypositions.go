@@ -10,7 +10,7 @@ func (w *copyWriter) queueTablePositions() {
 	if w.sequencer.GetSettings().Generation == 0 {
 		w.Store.ID.QueueTablePositionReset(w.writer.Conn)
 	}
-	if w.LastDepartureLSN != 0 { // the copy has the rows of the transactions whose verdicts it passes
+	if w.LastSliceRemovalLSN != 0 { // the copy has the rows of the transactions whose verdicts it passes
 		w.Store.ID.QueueResentTransaction(w.writer.Conn, 0)
 	}
 	if w.header.PrepareLSN == 0 {
@@ -20,13 +20,13 @@ func (w *copyWriter) queueTablePositions() {
 		isRequested := func(pending entry.PendingCopy) bool {
 			return pending.IsRequested && pending.Table == position.RetiredName.ToSchema()
 		}
-		if position.DepartureLSN != 0 && slices.ContainsFunc(w.Settings.CopyTables, isRequested) {
-			w.Store.ID.QueueDeparture(w.writer.Conn, entry.Departure{Table: position.OID})
+		if position.SliceRemovalLSN != 0 && slices.ContainsFunc(w.Settings.CopyTables, isRequested) {
+			w.Store.ID.QueueSliceRemoval(w.writer.Conn, entry.SliceRemoval{Table: position.OID})
 		}
 	}
-	for _, departure := range w.editor.Copy.Departures {
-		if !w.IsForgotten[departure.Table] {
-			w.Store.ID.QueueDeparture(w.writer.Conn, departure)
+	for _, sliceRemoval := range w.editor.Copy.SliceRemovals {
+		if !w.IsForgotten[sliceRemoval.Table] {
+			w.Store.ID.QueueSliceRemoval(w.writer.Conn, sliceRemoval)
 		}
 	}
 	for _, source := range w.Staged.ListSources() {

@@ -67,7 +67,7 @@ func (d *Applier) CommitChanges(batch *order.Batch) error {
 }
 
 func (d *Applier) PrepareChanges() error {
-	return d.finishEntry(func(w *entryWriter) error { return w.prepareWrites(w.Store.ID, w.LastDepartureLSN) })
+	return d.finishEntry(func(w *entryWriter) error { return w.prepareWrites(w.Store.ID, w.LastSliceRemovalLSN) })
 }
 
 func (d *Applier) finishEntry(step func(*entryWriter) error) error {
@@ -77,8 +77,8 @@ func (d *Applier) finishEntry(step func(*entryWriter) error) error {
 
 // runStep runs a part of the current entry, and returns the error with which the session ends.
 func (d *Applier) runStep(step func(*entryWriter) error) error {
-	d.LockWatcher.IsAlone.Store(true)
-	defer d.LockWatcher.IsAlone.Store(false)
+	d.LockWatcher.IsSerial.Store(true)
+	defer d.LockWatcher.IsSerial.Store(false)
 	if err := step(d.current); err != nil {
 		return d.describeFailure(d.current, err)
 	}

@@ -12,7 +12,7 @@ import (
 
 func (w *entryWriter) GetTable(id schema.TableID) (*target.Table, error) {
 	changed := w.editor.FindChangedTable(id)
-	if err := w.editor.FinishRefill(changed); err != nil {
+	if err := w.editor.FinishTableRewrite(changed); err != nil {
 		return nil, err
 	}
 	descriptor := w.tables.Descriptors[w.copy.redirectTable(id)]

@@ -112,23 +112,23 @@ func (w *entryWriter) applyTruncate(message entry.Message) error {
 }
 
 // RequireCopy records that the current entry requires a copy. If the stream must be held, it stores
-// that with the position before the entry, and returns sessionerror.ErrStreamHeld.
+// that with the position before the entry, and returns sessionerror.ErrStreamPaused.
 func (w *entryWriter) RequireCopy(required entry.CopyRequired) error {
 	pending := entry.PendingCopy{Table: required.Table, Mode: required.Mode, LSN: w.header.LSN}
 	if w.header.Kind == entry.Copy {
 		pending.Mode = entry.CopyModeExclude
-	} else if pending.IsHeld() && slices.ContainsFunc(w.sequencer.GetSettings().CopyTables, func(other entry.PendingCopy) bool { return other.IsCancelable }) {
+	} else if pending.IsPaused() && slices.ContainsFunc(w.sequencer.GetSettings().CopyTables, func(other entry.PendingCopy) bool { return other.IsCancelable }) {
 		return &sessionerror.PrecedingEntry{Lsn: w.header.LSN}
 	}
 	w.logger.Info("a table must be copied", "table", sessionerror.ToUTF8(w.info.Encoding, required.Table.String()), "reason", sessionerror.ToUTF8(w.info.Encoding, required.Reason))
 	w.sequencer.AddPendingCopy(pending)
-	if !pending.IsHeld() {
+	if !pending.IsPaused() {
 		return nil
 	}
 	if err := w.sequencer.StoreState(); err != nil {
 		return err
 	}
-	return sessionerror.ErrStreamHeld
+	return sessionerror.ErrStreamPaused
 }
 
 func (w *entryWriter) GetConnection() *connection.Control { return w.Control }

@@ -185,9 +185,9 @@ func (w *partWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
 }
 
 // prepareWrites ends the transaction of a Prepare entry.
-func (w *partWriter) prepareWrites(id store.ID, lastDepartureLSN pg.LSN) error {
+func (w *partWriter) prepareWrites(id store.ID, lastSliceRemovalLSN pg.LSN) error {
 	return w.finishWrites(func(conn *pipeline.Conn) {
-		(&batch.PrepareTransaction{Header: *w.header, LastDepartureLSN: lastDepartureLSN}).QueueStart(conn, id, 0)
+		(&batch.PrepareTransaction{Header: *w.header, LastSliceRemovalLSN: lastSliceRemovalLSN}).QueueStart(conn, id, 0)
 		conn.QueueUnnamed()
 	})
 }

@@ -39,10 +39,10 @@ var (
 // previewWriter performs steps 1 and 2 of a speculator for one transaction.
 type previewWriter struct {
 	*speculation
-	connector connection.Connector
-	progress  *status.Tracker
-	parts     *partWriter
-	sources   map[schema.TableID]*schema.Table
+	connector     connection.Connector
+	statusTracker *status.Tracker
+	parts         *partWriter
+	sources       map[schema.TableID]*schema.Table
 	// abandon rolls back the transaction unless its entry has taken it.
 	abandon   func(cause error)
 	idleTimer *time.Timer
@@ -58,7 +58,7 @@ func (s *Speculator) runSpeculation(xid pg.XID) error {
 	writeCtx, stopWriting := context.WithCancel(ctx)
 	current := &speculation{xid: xid, ctx: ctx, disconnect: disconnect, stopWriting: stopWriting, stopped: make(chan struct{}), tables: map[schema.TableID]*target.Table{}}
 	w := &previewWriter{
-		speculation: current, connector: *s.Connector, progress: s.Progress, sources: map[schema.TableID]*schema.Table{},
+		speculation: current, connector: *s.Connector, statusTracker: s.StatusTracker, sources: map[schema.TableID]*schema.Table{},
 		parts: newPartWriter(&entry.Header{Kind: entry.Commit}, &current.activity),
 	}
 	w.connector.Ctx = ctx
@@ -143,7 +143,7 @@ func (w *previewWriter) writeMessage(ctx context.Context, message entry.Message)
 func (w *previewWriter) waitForEarlierCommits(ctx context.Context, begin entry.Message) error {
 	var header entry.Header
 	err := entry.ParseBegin(begin, &header)
-	for err == nil && w.progress.GetAppliedLSN() < header.EndLSN {
+	for err == nil && w.statusTracker.GetAppliedLSN() < header.EndLSN {
 		if task.Sleep(ctx, speculationCheckInterval/10) != nil {
 			return errPreviewStopped
 		}

@@ -30,11 +30,11 @@ import (
 //
 // Only step 3 commits, so a wrong preview costs time and nothing else.
 type Speculator struct {
-	Connector  *connection.Connector
-	Relay      *status.RelayClient
-	Progress   *status.Tracker
-	Logger     *slog.Logger
-	EndSession func(cause error)
+	Connector     *connection.Connector
+	Relay         *status.RelayClient
+	StatusTracker *status.Tracker
+	Logger        *slog.Logger
+	EndSession    func(cause error)
 
 	// current belongs to the goroutine that removes it.
 	current atomic.Pointer[speculation]

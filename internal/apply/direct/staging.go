@@ -48,7 +48,7 @@ const stagingSettings = "SET synchronous_commit = off; SET session_replication_r
 type StagingLoader struct {
 	*connection.Connector
 	Relay              *status.RelayClient
-	Progress           *status.Tracker
+	StatusTracker      *status.Tracker
 	Logger             *slog.Logger
 	Settings           order.Settings // at the start of the session
 	MaxConnectionCount int
@@ -101,22 +101,22 @@ func (s *StagingLoader) StageTables(attempt *CopyAttempt) error {
 		previous = attempt.Staged
 	}
 	if attempt.Phase == copyStarting {
-		s.Progress.Copy.ForgetRestarts()
+		s.StatusTracker.Copy.ForgetRestarts()
 		attempt.Phase = copyRefreshing
 	}
 	staged, err := copier.Load(s.Ctx, copier.Options{
-		Subscription: s.Subscription.Name, Client: s.Relay.GetClient(), Subscriber: s, Conn: conn, Logger: s.Logger, Progress: &s.Progress.Copy,
+		Subscription: s.Subscription.Name, Client: s.Relay.GetClient(), Subscriber: s, Conn: conn, Logger: s.Logger, Progress: &s.StatusTracker.Copy,
 		Policy: copier.Policy{
 			StoreID: s.Store.ID, IsInitial: isInitial, IsRequested: isRequested,
 			KeepsPartitions: s.Subscription.KeepsPartitions(), DropsTables: s.Subscription.GetSchemaChanges() == config.SchemaChangesAll,
 		},
-		IsHeld:             s.Settings.IsHeld(),
+		IsPaused:           s.Settings.IsPaused(),
 		MaxConnectionCount: min(s.MaxConnectionCount, cmp.Or(s.Subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
 		FollowsSchema:      s.Subscription.GetSchemaChanges() != config.SchemaChangesNone,
 		OnAccepted: func() {
 			// A rejection of the Copy entry is reported until one commits.
 			if !attempt.hasEntryFailed && !attempt.wasSwitchRefused {
-				s.Progress.ClearCopyProblem()
+				s.StatusTracker.ClearCopyProblem()
 			}
 		},
 		MaxBytesPerSecond: int64(s.Subscription.MaxCopyRate), Previous: previous, NeedsNewSnapshot: attempt.Phase == copyReloading,
@@ -150,7 +150,7 @@ func (s *StagingLoader) StageTables(attempt *CopyAttempt) error {
 	attempt.Phase = CopySwitching
 	attempt.Staged = staged
 	attempt.malformedValueCount = 0
-	s.Progress.HasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
+	s.StatusTracker.HasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
 	return order.NewBoundedRestart("the rows of a copy are staged")
 }
 
@@ -162,12 +162,12 @@ func (s *StagingLoader) DropStaging() error {
 		return err
 	}
 	defer sqlconn.Close(conn)
-	defer s.Progress.HasManyStagingTables.Store(false)
+	defer s.StatusTracker.HasManyStagingTables.Store(false)
 	for delay := time.Second; ; delay = min(2*delay, time.Hour) {
 		if err = s.Store.ID.DropAllStaging(s.Ctx, conn); !sessionerror.IsRejection(err) {
 			return err
 		}
-		s.Progress.HasManyStagingTables.Store(false)
+		s.StatusTracker.HasManyStagingTables.Store(false)
 		s.Logger.Warn("cannot drop the staging tables of a committed copy", "error", sessionerror.DescribeCause(err), "retry_delay", delay)
 		if task.Sleep(s.Ctx, delay) != nil {
 			return nil
@@ -179,11 +179,11 @@ func (s *StagingLoader) DropStaging() error {
 func (s *StagingLoader) AwaitPendingChange() error {
 	for {
 		select {
-		case <-s.Progress.SettingsApplied:
+		case <-s.StatusTracker.SettingsApplied:
 		case <-s.Ctx.Done():
 			return nil
 		}
-		if applied := s.Progress.GetSettings(); !status.HasSamePendingCopies(&applied, &s.Settings) {
+		if applied := s.StatusTracker.GetSettings(); !status.HasSamePendingCopies(&applied, &s.Settings) {
 			return order.NewRestart("the pending copies have changed")
 		}
 	}

@@ -42,9 +42,9 @@ type Watcher struct {
 	CatalogLocks *CatalogState
 	// EndSession must precede the termination of the writers, so that their errors are not taken for the cause.
 	EndSession func(cause error)
-	// IsAlone is set while an entry is applied alone, during which the control connection can wait too.
-	IsAlone atomic.Bool
-	conn    *pgx.Conn
+	// IsSerial is set while an entry is applied alone, during which the control connection can wait too.
+	IsSerial atomic.Bool
+	conn     *pgx.Conn
 }
 
 // WatchLocks runs until the session ends.
@@ -75,7 +75,7 @@ func (w *Watcher) WatchLocks() (err error) {
 		}
 		waitDuration += interval
 		interval = min(2*interval, maxLockCheckInterval)
-		if !isAwaiting && !w.IsAlone.Load() {
+		if !isAwaiting && !w.IsSerial.Load() {
 			waitDuration = 0
 		} else if isAwaiting || waitDuration >= maxLockCheckInterval {
 			if err := w.checkLockWaits(); err != nil {
@@ -90,8 +90,8 @@ func (w *Watcher) checkLockWaits() (err error) {
 	ctx, cancel := context.WithTimeout(w.Connector.Ctx, connection.ControlTimeout)
 	defer cancel()
 	pids := w.Connector.Activity.ListWriterPIDs()
-	isAlone := w.IsAlone.Load()
-	if isAlone {
+	isSerial := w.IsSerial.Load()
+	if isSerial {
 		pids = append(pids, int64(sqlconn.GetBackendPID(w.Connector.Store.Conn.PgConn())))
 	}
 	var isRunning, awaitsAdvisoryLock, awaitsOtherLock bool
@@ -109,7 +109,7 @@ func (w *Watcher) checkLockWaits() (err error) {
 	}
 	waiters := graph.listOwnWaits()
 	blockingLSNs, canEnd := graph.findBlockers(waiters)
-	if isRunning || canEnd || len(waiters) == 0 || isAlone && len(blockingLSNs) == 0 && waiters[0].Duration < finalLockTimeout {
+	if isRunning || canEnd || len(waiters) == 0 || isSerial && len(blockingLSNs) == 0 && waiters[0].Duration < finalLockTimeout {
 		return nil
 	}
 	return w.Connector.Activity.LockCancellation.CancelWaits(ctx, w.conn, waiters, blockingLSNs)

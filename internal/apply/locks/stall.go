@@ -39,9 +39,9 @@ var longStatementSQL = fmt.Sprintf(`SELECT coalesce((SELECT pg_catalog.format('p
 // StallWatcher reports why a session that has not failed makes no progress. It opens a connection only
 // during a stall, because all others of the session can be part of it.
 type StallWatcher struct {
-	Subscription *config.Subscription
-	Progress     *status.Tracker
-	Activity     *connection.Activity
+	Subscription  *config.Subscription
+	StatusTracker *status.Tracker
+	Activity      *connection.Activity
 
 	conn *pgx.Conn
 	// standbyWaiters is the last result of standbyWaitSQL. Without track_activities, the server has no start time of a wait.
@@ -55,7 +55,7 @@ type StallWatcher struct {
 // WatchProgress runs until ctx ends.
 func (w *StallWatcher) WatchProgress(ctx context.Context) {
 	defer w.closeConnection()
-	lastMark := w.Progress.GetConfirmed()
+	lastMark := w.StatusTracker.GetConfirmed()
 	advancedAt := time.Now()
 	var lastResponseCount int64
 	for task.Sleep(ctx, stallCheckInterval) == nil {
@@ -63,20 +63,20 @@ func (w *StallWatcher) WatchProgress(ctx context.Context) {
 			lastResponseCount = count
 			w.lockWaitSamples = 0
 		}
-		if mark := w.Progress.GetConfirmed(); mark != lastMark {
+		if mark := w.StatusTracker.GetConfirmed(); mark != lastMark {
 			lastMark = mark
 			advancedAt = time.Now()
-			w.Progress.SetStall(nil, "")
+			w.StatusTracker.SetStall(nil, "")
 			w.closeConnection()
 		}
-		if time.Since(advancedAt) < StallReportDelay || w.Progress.IsIdle(StallReportDelay) {
+		if time.Since(advancedAt) < StallReportDelay || w.StatusTracker.IsIdle(StallReportDelay) {
 			continue
 		}
 		// The session's own connections report an unreachable subscriber.
 		if cause, longStatement, err := w.readStall(ctx); err != nil {
 			w.closeConnection()
 		} else {
-			w.Progress.SetStall(cause, longStatement)
+			w.StatusTracker.SetStall(cause, longStatement)
 		}
 	}
 }

@@ -40,7 +40,7 @@ const (
 // stream continues, because the same command may be about to arrive from the publisher. A table whose files have changed without
 // such evidence, and without a proof that it is complete, is copied. The checker outlasts sessions.
 type FileChecker struct {
-	Progress      *status.Tracker
+	StatusTracker *status.Tracker
 	Relay         *status.RelayClient
 	Logger        *slog.Logger
 	NextCheckTime time.Time
@@ -79,7 +79,7 @@ func (c *FileChecker) HandleSessionError(err error) error {
 		c.precedingLSN, c.NextCheckTime = preceding.Lsn, time.Time{}
 		return err
 	}
-	settings := c.Progress.GetSettings()
+	settings := c.StatusTracker.GetSettings()
 	stop, isStop := errors.AsType[*sessionerror.Stop](err)
 	isCopyFailure := isStop && stop.IsCopy || protocol.HasCode(err, protocol.CodeBlocked)
 	if !isCopyFailure || len(c.copiedNames) == 0 || len(settings.CopyTables) == 0 ||
@@ -92,7 +92,7 @@ func (c *FileChecker) HandleSessionError(err error) error {
 	failed := &c.failedCopy
 	failed.retryDelay = min(max(2*failed.retryDelay, minCopyRetryDelay), maxCopyRetryDelay)
 	failed.retryTime = time.Now().Add(failed.retryDelay)
-	described := sessionerror.NewReported(err, c.Progress.Subscription, settings.Encoding).Cause
+	described := sessionerror.NewReported(err, c.StatusTracker.Subscription, settings.Encoding).Cause
 	name := failed.names[0]
 	if slices.Contains(failed.names, described.Table) {
 		name = described.Table
@@ -133,7 +133,7 @@ func (c *FileChecker) CheckAtRecovery(ctx context.Context, subscriberStore *stor
 		}
 		required[name] = true
 	}
-	previous, wasHeld := settings.CopyTables, settings.IsHeld()
+	previous, wasHeld := settings.CopyTables, settings.IsPaused()
 	settings.CopyTables = slices.DeleteFunc(slices.Clone(previous), func(pending entry.PendingCopy) bool {
 		return pending.IsCancelable && !required[pending.Table]
 	})
@@ -148,7 +148,7 @@ func (c *FileChecker) CheckAtRecovery(ctx context.Context, subscriberStore *stor
 		return nil
 	}
 	sequencer.SetSettings(settings)
-	if err = sequencer.StoreState(); err != nil || settings.IsHeld() == wasHeld {
+	if err = sequencer.StoreState(); err != nil || settings.IsPaused() == wasHeld {
 		return err
 	}
 	return order.NewBoundedRestart("the copy for which the stream had paused is canceled") // sequencer was recovered for a held stream
@@ -159,7 +159,7 @@ func (c *FileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id sto
 	if time.Now().Before(c.NextCheckTime) {
 		return nil
 	}
-	findings, err := c.checkTables(ctx, conn, id, c.Progress.GetAppliedLSN(), false)
+	findings, err := c.checkTables(ctx, conn, id, c.StatusTracker.GetAppliedLSN(), false)
 	if err != nil {
 		return err
 	}
@@ -174,14 +174,14 @@ func (c *FileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id sto
 func (c *FileChecker) RunFinalCheck(ctx context.Context, subscriberStore *store.Store) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalFileCheckTimeout)
 	defer cancel()
-	_, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, c.Progress.GetAppliedLSN(), true)
+	_, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, c.StatusTracker.GetAppliedLSN(), true)
 	return err
 }
 
 // checkTables calls progress.StartCheck. mustStore is as in store.ID.CheckFilesSince.
 func (c *FileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.ID, appliedLSN pg.LSN, mustStore bool) (findings fileFindings, err error) {
 	startTime := time.Now()
-	c.Progress.StartCheck()
+	c.StatusTracker.StartCheck()
 	if c.MayClassifyPartitions {
 		if err = id.ClassifyUnrecordedPartitions(ctx, conn); err != nil {
 			return findings, err
@@ -211,7 +211,7 @@ func (c *FileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 		findings.addCause(c.failedCopy.cause)
 	}
 	c.copiedNames = findings.copiedNames
-	c.Progress.SetFileFindings(len(findings.copiedNames) > 0 || findings.isCopyDelayed, findings.cause)
+	c.StatusTracker.SetFileFindings(len(findings.copiedNames) > 0 || findings.isCopyDelayed, findings.cause)
 	if len(findings.copiedNames) == 0 {
 		c.NextCheckTime = time.Now().Add(min(fileCheckPauseFactor*time.Since(startTime), maxFileCheckPause))
 	}
@@ -232,7 +232,7 @@ func (c *FileChecker) loadWrittenLeaves(ctx context.Context, conn *pgx.Conn, id 
 func (c *FileChecker) classifyTables(ctx context.Context, conn *pgx.Conn, id store.ID, tables []store.IncompleteTable, unlogged []store.UnloggedTable) (fileFindings, error) {
 	relayCtx, cancel := context.WithTimeout(ctx, status.ReportTimeout)
 	defer cancel()
-	slice, relayErr := c.Relay.GetClient().GetOrigins(relayCtx, c.Progress.Subscription)
+	slice, relayErr := c.Relay.GetClient().GetOrigins(relayCtx, c.StatusTracker.Subscription)
 	var findings fileFindings
 	isInSlice := func(name schema.TableName) bool { return relayErr != nil || alter.ContainsTable(slice, name.Quote()) }
 	for _, table := range tables {

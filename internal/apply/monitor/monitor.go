@@ -64,11 +64,11 @@ type RestartHistory struct {
 
 type Monitor struct {
 	*connection.Connector
-	Progress *status.Tracker
-	Files    *FileChecker
-	Tables   *tablecache.Cache
-	Cleanups <-chan order.Cleanup
-	Restarts *RestartHistory
+	StatusTracker *status.Tracker
+	Files         *FileChecker
+	Tables        *tablecache.Cache
+	Cleanups      <-chan order.Cleanup
+	Restarts      *RestartHistory
 
 	conn                 *pgx.Conn
 	nextTableCheck       time.Time
@@ -95,7 +95,7 @@ func (m *Monitor) checkAll(ctx context.Context) error {
 	if err := m.confirmProgress(ctx); err != nil {
 		return err
 	}
-	if err := m.Progress.TakeLossReport(); err != nil {
+	if err := m.StatusTracker.TakeLossReport(); err != nil {
 		return err
 	}
 	if start := time.Now(); start.After(m.nextTableCheck) {
@@ -107,7 +107,7 @@ func (m *Monitor) checkAll(ctx context.Context) error {
 			return err
 		}
 		// A copy would start over, so the restart waits for its end, as for that of a transaction that it has interrupted.
-		if lsn := m.Progress.GetAppliedLSN(); hasChanged && !m.Progress.IsCopying() && (lsn != m.Restarts.outdatedLSN || m.Activity.AwaitCount.Load() == 0) {
+		if lsn := m.StatusTracker.GetAppliedLSN(); hasChanged && !m.StatusTracker.IsCopying() && (lsn != m.Restarts.outdatedLSN || m.Activity.AwaitCount.Load() == 0) {
 			m.Restarts.outdatedLSN = lsn
 			return order.NewRestart("the definition of a table has changed on the subscriber")
 		}
@@ -115,7 +115,7 @@ func (m *Monitor) checkAll(ctx context.Context) error {
 			return err
 		}
 		// A model that is outdated can still refer to one.
-		if !hasChanged && !m.Progress.IsCopying() {
+		if !hasChanged && !m.StatusTracker.IsCopying() {
 			if err := store.DropUnusedExecutors(ctx, m.conn); err != nil {
 				return err
 			}
@@ -125,7 +125,7 @@ func (m *Monitor) checkAll(ctx context.Context) error {
 		}
 		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
 	}
-	if err := m.Progress.FlushShare.AddSample(ctx, m.conn, m.Activity); err != nil {
+	if err := m.StatusTracker.FlushShare.AddSample(ctx, m.conn, m.Activity); err != nil {
 		return err
 	}
 	return m.checkStall(ctx)
@@ -137,7 +137,7 @@ func (m *Monitor) recordCheckpoint(ctx context.Context) error {
 	if start.Before(m.nextCheckpointRecord) {
 		return nil
 	}
-	appliedLSN := m.Progress.GetAppliedLSN()
+	appliedLSN := m.StatusTracker.GetAppliedLSN()
 	err := m.Store.ID.RecordCheckpoint(ctx, m.conn, appliedLSN != m.recordedLSN)
 	m.recordedLSN = appliedLSN
 	m.nextCheckpointRecord = time.Now().Add(min(20*time.Since(start), maxCheckpointRecordInterval))
@@ -152,7 +152,7 @@ func (m *Monitor) countSavedRows(ctx context.Context) error {
 	}
 	rowCount, err := m.Store.ID.EstimateSavedRowCount(ctx, m.conn)
 	if rowCount != nil {
-		m.Progress.SavedRowCount.Store(*rowCount)
+		m.StatusTracker.SavedRowCount.Store(*rowCount)
 	}
 	m.nextSavedRowCount = time.Now().Add(max(tableCheckInterval, 100*time.Since(start)))
 	return err
@@ -169,19 +169,19 @@ func RecordFinalNames(ctx context.Context, conn *pgx.Conn) error {
 // confirmProgress makes the applied position durable, and proves that the session has not been fenced.
 func (m *Monitor) confirmProgress(ctx context.Context) (err error) {
 	// The session that follows a copy records its tables, and no earlier check may satisfy a wait.
-	if !m.Progress.IsCopying() {
+	if !m.StatusTracker.IsCopying() {
 		if err = m.Files.checkInSession(ctx, m.conn, m.Store.ID); err != nil {
 			return err
 		}
 	}
-	mark, isConfirmed := m.Progress.GetApplied()
+	mark, isConfirmed := m.StatusTracker.GetApplied()
 	if isConfirmed {
 		err = store.RequireSameStore(ctx, m.conn)
 	} else {
 		err = store.Flush(ctx, m.conn)
 	}
 	if err == nil {
-		m.Progress.FinishCheck(mark)
+		m.StatusTracker.FinishCheck(mark)
 	}
 	return err
 }

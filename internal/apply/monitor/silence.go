@@ -8,8 +8,6 @@ import (
 	"pgfanout/internal/base/sqlconn"
 )
 
-const ()
-
 // workingPIDsSQL selects those of the writers $1 that work. A backend that awaits another writer's advisory lock does not,
 // but one whose trigger awaits another process's does. One that sleeps runs a trigger, unless it polls for another writer.
 // The second column has the bytes that each COPY has received, which a full socket buffer hides from its writer.
@@ -20,7 +18,7 @@ const workingPIDsSQL = `SELECT ARRAY(SELECT pid FROM pg_catalog.pg_stat_activity
 
 // checkStall detects a connection that has gone silent, while allowing a statement any duration.
 func (m *Monitor) checkStall(ctx context.Context) error {
-	if !m.Progress.IsCopying() {
+	if !m.StatusTracker.IsCopying() {
 		m.Restarts.stagingSilenceCount = 0
 	}
 	var waiting []*connection.StagingActivity
@@ -55,7 +53,7 @@ func (m *Monitor) checkStall(ctx context.Context) error {
 			return err
 		}
 	}
-	if lsn := m.Progress.GetAppliedLSN(); lsn != m.Restarts.silenceLSN {
+	if lsn := m.StatusTracker.GetAppliedLSN(); lsn != m.Restarts.silenceLSN {
 		m.Restarts.silenceLSN, m.Restarts.silenceCount = lsn, 0
 	}
 	isStreamWorking := slices.ContainsFunc(workingPIDs, func(pid int64) bool { return !isStaging[pid] })

@@ -8,8 +8,8 @@ import (
 	"pgfanout/internal/format/entry"
 )
 
-// applyAlone applies the current entry after all earlier ones are complete.
-func (s *Sequencer) applyAlone() error {
+// applySerially applies the current entry after all earlier ones are complete.
+func (s *Sequencer) applySerially() error {
 	if err := s.drainBatches(); err != nil {
 		return err
 	}

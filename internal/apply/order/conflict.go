@@ -50,10 +50,10 @@ func (m *Memory) hasSeenContention() bool { return m.isContended != nil }
 // pruneMemory removes what the recovered state has outdated.
 func (s *Sequencer) pruneMemory() {
 	m := s.memory
-	if m.ddl.EndLSN <= s.position.LSN || s.settings.IsHeld() {
+	if m.ddl.EndLSN <= s.position.LSN || s.settings.IsPaused() {
 		m.ddl = entry.Header{}
 	}
-	if m.dueVerdict.EndLSN <= s.position.LSN || s.settings.IsHeld() {
+	if m.dueVerdict.EndLSN <= s.position.LSN || s.settings.IsPaused() {
 		m.dueVerdict = entry.Header{}
 	}
 	m.wasCopyBlocked = m.wasCopyBlocked && s.settings.NeedsCopy()

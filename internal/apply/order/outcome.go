@@ -81,7 +81,7 @@ func (s *Sequencer) repeatPassedCopies() {
 	for _, lsn := range s.table.listLSNs(isPassed) {
 		for _, copied := range s.table.getTransaction(lsn).copiedTables {
 			if !slices.ContainsFunc(s.copiedTables, func(pending entry.PendingCopy) bool { return pending.Table == copied.Table }) {
-				s.AddPendingCopy(entry.PendingCopy{Table: copied.Table, Mode: entry.CopyModeHold, LSN: s.header.LSN})
+				s.AddPendingCopy(entry.PendingCopy{Table: copied.Table, Mode: entry.CopyModePause, LSN: s.header.LSN})
 			}
 		}
 	}
@@ -96,7 +96,7 @@ func (s *Sequencer) repeatCopies(t *transaction) error {
 		return err
 	}
 	for _, copied := range t.copiedTables {
-		s.AddPendingCopy(entry.PendingCopy{Table: copied.Table, Mode: entry.CopyModeHold, LSN: s.header.LSN})
+		s.AddPendingCopy(entry.PendingCopy{Table: copied.Table, Mode: entry.CopyModePause, LSN: s.header.LSN})
 	}
 	if err := s.StoreState(); err != nil {
 		return err
@@ -118,7 +118,7 @@ func (s *Sequencer) loadManualCommits(ctx context.Context, lsns []pg.LSN) error 
 // refuseManualCommits stops a held stream at each transaction that an operator has committed and not skipped. The
 // Copy entry would pass its verdict without a comparison of the outcomes.
 func (s *Sequencer) refuseManualCommits() error {
-	if !s.settings.IsHeld() || s.settings.Generation == 0 {
+	if !s.settings.IsPaused() || s.settings.Generation == 0 {
 		return nil
 	}
 	var refusal error

@@ -192,7 +192,7 @@ type Request struct {
 
 // GetRequest must precede Start.
 func (s *Sequencer) GetRequest() Request {
-	isHeld := s.settings.IsHeld()
+	isHeld := s.settings.IsPaused()
 	request := Request{
 		ResentLSNs:    s.table.listLSNs(func(t *transaction) bool { return t.isRequested }),
 		AwaitedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.isPending() || s.isWithheld(t) || t.recorded == skipped && !isHeld }),

@@ -59,7 +59,7 @@ type modelStream struct {
 }
 
 func (s *simulation) openStream(state *State, request Request) (*modelStream, error) {
-	stream := &modelStream{simulation: s, request: request, isHeld: state.IsHeld(), position: state.Position.LSN, isAwaited: map[pg.LSN]bool{}}
+	stream := &modelStream{simulation: s, request: request, isHeld: state.IsPaused(), position: state.Position.LSN, isAwaited: map[pg.LSN]bool{}}
 	if oldestLSN := slices.Min(append(request.ResentLSNs, stream.position)); oldestLSN < s.log.floorLSN {
 		return nil, newViolation("P5", "entry %d is requested, but restart_lsn is %d", oldestLSN, s.log.floorLSN)
 	}

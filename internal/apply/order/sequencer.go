@@ -149,7 +149,7 @@ func (s *Sequencer) applyNextEntry() error {
 			return s.planEntry()
 		}
 	}
-	return s.applyAlone()
+	return s.applySerially()
 }
 
 func (s *Sequencer) readHeader() error {
@@ -235,7 +235,7 @@ func (s *Sequencer) startNewEntry() error {
 		return err
 	}
 	// The relay omits an entry of which nothing is in the present slice. A copy resolves them by itself.
-	if !s.hasSeenNewEntry && s.header.Kind != entry.Copy && !s.settings.IsHeld() {
+	if !s.hasSeenNewEntry && s.header.Kind != entry.Copy && !s.settings.IsPaused() {
 		s.hasSeenNewEntry = true
 		for _, lsn := range s.table.listLSNs(func(t *transaction) bool { return t.isRequested }) {
 			s.removeTransaction(lsn)

@@ -289,7 +289,7 @@ func (s *simulation) handleStop(stop *modelStop) error {
 	}
 	isInDoubt := func(lsn pg.LSN) bool { return s.log.getEntry(lsn).verdictLSN >= s.sessionLogEndLSN }
 	switch manualLSN := s.subscriber.manuallyEndedLSN; {
-	case manualLSN == stop.lsn && s.sequencer.settings.IsHeld(): // a Copy entry that has not committed can have prepared it
+	case manualLSN == stop.lsn && s.sequencer.settings.IsPaused(): // a Copy entry that has not committed can have prepared it
 		return errFinished
 	case stop.lsn > s.subscriber.position, stop.lsn < s.subscriber.position && stopped.Kind != entry.Prepare:
 	case slices.ContainsFunc(stop.blockingLSNs, isInDoubt) && (stopped.Kind == entry.Prepare || stopped.ddlLocks == 0):

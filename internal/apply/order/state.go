@@ -165,9 +165,9 @@ func (r *StateReader) AddRecord(sequence int64, record *Record) {
 // NeedsCopy reports whether the initial copy or that of a table is pending.
 func (s *Settings) NeedsCopy() bool { return s.Generation == 0 || len(s.CopyTables) > 0 }
 
-// IsHeld reports whether no entry is applied until a copy commits.
-func (s *Settings) IsHeld() bool {
-	return s.Generation == 0 || slices.ContainsFunc(s.CopyTables, entry.PendingCopy.IsHeld)
+// IsPaused reports whether no entry is applied until a copy commits.
+func (s *Settings) IsPaused() bool {
+	return s.Generation == 0 || slices.ContainsFunc(s.CopyTables, entry.PendingCopy.IsPaused)
 }
 
 // AddPendingCopy records that a table must be copied. A stream that is held for the table stays held.
@@ -179,7 +179,7 @@ func (s *Settings) AddPendingCopy(added entry.PendingCopy) {
 		return
 	}
 	pending := &s.CopyTables[index]
-	if !pending.IsHeld() && added.Mode != entry.CopyModeWiden || added.Mode == entry.CopyModeExclude {
+	if !pending.IsPaused() && added.Mode != entry.CopyModeWiden || added.Mode == entry.CopyModeExclude {
 		pending.Mode = added.Mode
 	}
 	if pending.LSN == 0 {
@@ -193,8 +193,8 @@ func (s *Settings) AddPendingCopy(added entry.PendingCopy) {
 // that has changed the state.
 func (s *Settings) HoldForRequestedCopies() (hasChanged bool) {
 	for _, pending := range s.CopyTables {
-		if pending.IsRequested && !pending.IsHeld() {
-			s.AddPendingCopy(entry.PendingCopy{Table: pending.Table, Mode: entry.CopyModeHold})
+		if pending.IsRequested && !pending.IsPaused() {
+			s.AddPendingCopy(entry.PendingCopy{Table: pending.Table, Mode: entry.CopyModePause})
 			hasChanged = true
 		}
 	}

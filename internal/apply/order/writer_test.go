@@ -154,7 +154,7 @@ func (w *modelWriter) WriteChanges(current Entry) error {
 	case !hasDDL, w.log.getEntry(header.LSN).attachesPartition && current.IsInDoubt:
 		return w.writeAlone(header, 0, hasDDL)
 	case w.log.getEntry(header.LSN).requiresCopy:
-		w.sequencer.AddPendingCopy(entry.PendingCopy{Mode: entry.CopyModeHold})
+		w.sequencer.AddPendingCopy(entry.PendingCopy{Mode: entry.CopyModePause})
 		if err := w.sequencer.StoreState(); err != nil {
 			return err
 		}

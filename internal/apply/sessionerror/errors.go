@@ -168,7 +168,7 @@ func ToUTF8(encoding, text string) string {
 
 var NewUnexpectedMessage = order.NewSequenceError
 
-var ErrStreamHeld = order.NewRestart("an entry requires a copy")
+var ErrStreamPaused = order.NewRestart("an entry requires a copy")
 
 // PrecedingEntry ends a session at an entry that would hold the stream while a fileChecker's copy is pending. That copy can be
 // the only reason, as for the publisher's counterpart of a local ALTER TABLE, so the entry is first applied without it.

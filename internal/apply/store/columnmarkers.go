@@ -28,7 +28,7 @@ func (h ColumnHistory) HasMarker(marker ColumnMarker) bool {
 
 // GetMarkerSQL returns the statement that gives table a marker.
 func GetMarkerSQL(table pg.OID, marker ColumnMarker) string {
-	return GetExpressionConsentSQL(table, SourceExpression{Number: int16(marker)})
+	return GetExpressionConfirmationSQL(table, SourceExpression{Number: int16(marker)})
 }
 
 // GetMarkerRemovalSQL returns the statement with which an operator confirms the records of table.

@@ -13,16 +13,16 @@ import (
 
 // The values of SourceExpression.Number that identify the kind of a record. functions/column_names.sql translates them after a restore, and uses -8. See also ColumnMarker.
 const (
-	droppedSourceNumber  = -3
-	triggerConsentNumber = -4
-	unlistedSourceNumber = -5
-	nameMatchNumber      = -7
+	droppedSourceNumber       = -3
+	triggerConfirmationNumber = -4
+	unlistedSourceNumber      = -5
+	nameMatchNumber           = -7
 )
 
 // GetSourceDropSQL returns the statement that records that a column of one table no longer receives values. The
 // other tables of its hierarchy share the column, and still may.
 func GetSourceDropSQL(column ColumnID) string {
-	return GetExpressionConsentSQL(column.Table, SourceExpression{Number: droppedSourceNumber, OID: pg.OID(column.Number)})
+	return GetExpressionConfirmationSQL(column.Table, SourceExpression{Number: droppedSourceNumber, OID: pg.OID(column.Number)})
 }
 
 // ListColumnReceivers returns the tables at or below rootSQL that have received a retired column, and lack its record of
@@ -49,20 +49,20 @@ func (s *Store) listColumnReceivers(ctx context.Context, rootSQL, column string,
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
 }
 
-// IsConsentSQL reports whether repair SQL is one of the statements with which an operator confirms something about a column.
-func IsConsentSQL(sql string) bool {
+// IsConfirmationSQL reports whether repair SQL is one of the statements with which an operator confirms something about a column.
+func IsConfirmationSQL(sql string) bool {
 	return strings.HasPrefix(sql, "INSERT INTO pgfanout.former_columns (")
 }
 
-// GetTriggerConsentSQL returns the statement with which an operator lets the rewrite with the given ID fire a table's triggers.
-func GetTriggerConsentSQL(table, rewriteID pg.OID) string {
-	return GetExpressionConsentSQL(table, SourceExpression{Number: triggerConsentNumber, OID: rewriteID})
+// GetTriggerConfirmationSQL returns the statement with which an operator lets the rewrite with the given ID fire a table's triggers.
+func GetTriggerConfirmationSQL(table, rewriteID pg.OID) string {
+	return GetExpressionConfirmationSQL(table, SourceExpression{Number: triggerConfirmationNumber, OID: rewriteID})
 }
 
-// HasTriggerConsent reports whether the statement of GetTriggerConsentSQL has run.
-func (s *Store) HasTriggerConsent(ctx context.Context, table, rewriteID pg.OID) (bool, error) {
+// HasTriggerConfirmation reports whether the statement of GetTriggerConfirmationSQL has run.
+func (s *Store) HasTriggerConfirmation(ctx context.Context, table, rewriteID pg.OID) (bool, error) {
 	histories, err := s.ReadColumnHistories(ctx, []pg.OID{table})
-	return slices.Contains(histories[ColumnID{Table: table}].ConfirmedExpressions, SourceExpression{Number: triggerConsentNumber, OID: rewriteID}), err
+	return slices.Contains(histories[ColumnID{Table: table}].ConfirmedExpressions, SourceExpression{Number: triggerConfirmationNumber, OID: rewriteID}), err
 }
 
 // HasUnlistedColumn reports whether a statement of GetUnlistedColumnSQL has covered the column number. It takes the history of the column number 0.
@@ -72,5 +72,5 @@ func (h ColumnHistory) HasUnlistedColumn(number int16) bool {
 
 // GetUnlistedColumnSQL returns the statement that records that a column has left the column list with the publisher's type.
 func GetUnlistedColumnSQL(column ColumnID) string {
-	return GetExpressionConsentSQL(column.Table, SourceExpression{Number: unlistedSourceNumber, OID: pg.OID(column.Number)})
+	return GetExpressionConfirmationSQL(column.Table, SourceExpression{Number: unlistedSourceNumber, OID: pg.OID(column.Number)})
 }

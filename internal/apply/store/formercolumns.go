@@ -37,7 +37,7 @@ func (s *Store) ReadRewriteRequest(ctx context.Context, table pg.OID, rewrite So
 
 // GetRecordSQL returns the statements that record the request for table.
 func (r RewriteRequest) GetRecordSQL(table pg.OID) string {
-	return GetExpressionConsentSQL(table, r.rewrite) + "; " + GetExpressionConsentSQL(table, r.files)
+	return GetExpressionConfirmationSQL(table, r.rewrite) + "; " + GetExpressionConfirmationSQL(table, r.files)
 }
 
 // IsFulfilled reports whether recorded has a request for the same rewrite, after which the table has been rewritten.
@@ -51,7 +51,7 @@ type ColumnHistory struct {
 	IsDropped            bool               // on the publisher; the subscriber keeps its values
 	IsDiscardable        bool               // an operator has accepted the loss of its values
 	FormerNames          []string           // those under which a view may have read it
-	ConfirmedExpressions []SourceExpression // those of GetExpressionConsentSQL
+	ConfirmedExpressions []SourceExpression // those of GetExpressionConfirmationSQL
 }
 
 // ReadColumnHistories returns the histories of those columns of tables that have one.
@@ -104,7 +104,7 @@ func GetColumnReleaseSQL(table pg.OID, number int16) string {
 }
 
 // ListColumnReaders returns the name of a retired column, and describes the objects that read it without an operator's
-// consent. A trigger that does not fire for replicated rows is not among them.
+// confirmation. A trigger that does not fire for replicated rows is not among them.
 func (s *Store) ListColumnReaders(ctx context.Context, column ColumnID) (name string, readers []string, err error) {
 	err = s.Conn.QueryRow(ctx, `SELECT attname::text, ARRAY(SELECT coalesce((SELECT pg_describe_object('pg_class'::regclass, ev_class, 0)
 			FROM pg_rewrite r WHERE (r.tableoid, r.oid) = (class, id) AND rulename = '_RETURN'), pg_describe_object(class, id, number))
@@ -118,18 +118,18 @@ func (s *Store) ListColumnReaders(ctx context.Context, column ColumnID) (name st
 	return name, readers, err
 }
 
-// GetReaderConsentSQL returns the statement with which an operator accepts that objects go on reading a retired column.
-func GetReaderConsentSQL(column ColumnID) string {
+// GetReaderConfirmationSQL returns the statement with which an operator accepts that objects go on reading a retired column.
+func GetReaderConfirmationSQL(column ColumnID) string {
 	return fmt.Sprintf("INSERT INTO pgfanout.former_columns (table_oid, attnum, is_readable) VALUES (%d, %d, true)", column.Table, column.Number)
 }
 
-// GetExpressionConsentSQL returns the statement with which an operator confirms that table has the effect of source.
+// GetExpressionConfirmationSQL returns the statement with which an operator confirms that table has the effect of source.
 // The record has the column number 0, since repair SQL can create a column anew.
-func GetExpressionConsentSQL(table pg.OID, source SourceExpression) string {
+func GetExpressionConfirmationSQL(table pg.OID, source SourceExpression) string {
 	return fmt.Sprintf("INSERT INTO pgfanout.former_columns (table_oid, attnum, source_attnum, source_oid) VALUES (%d, 0, %d, %d)", table, source.Number, source.OID)
 }
 
-// GetRefillTableNames returns the names of the tables that hold the previous and the new rows of a table during its rewrite.
-func GetRefillTableNames(table pg.OID) (previous, staged schema.TableName) {
+// GetTableRewriteTableNames returns the names of the tables that hold the previous and the new rows of a table during its rewrite.
+func GetTableRewriteTableNames(table pg.OID) (previous, staged schema.TableName) {
 	return schema.TableName{Namespace: "pgfanout", Name: fmt.Sprintf("previous_%d", table)}, schema.TableName{Namespace: "pgfanout", Name: fmt.Sprintf("rewritten_%d", table)}
 }

@@ -53,7 +53,7 @@ func (s *Store) Skip(ctx context.Context, lsn pg.LSN) error {
 	}
 	stop, err := s.ReadStop(ctx)
 	_, isTracked := state.Prepared[stop]
-	isManualCommit := state.IsHeld() && isTracked && slices.Contains(committedLSNs, stop)
+	isManualCommit := state.IsPaused() && isTracked && slices.Contains(committedLSNs, stop)
 	switch {
 	case err != nil:
 		return err

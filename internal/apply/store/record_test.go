@@ -54,7 +54,7 @@ func TestRecordFormat(t *testing.T) {
 func TestRecordKeepsPendingCopies(t *testing.T) {
 	pending := entry.PendingCopy{Table: schema.TableName{Namespace: "s", Name: "t"}, Mode: entry.CopyModeWiden, LSN: 0x28, IsRequested: true}
 	adopted := entry.PendingCopy{Table: schema.TableName{Namespace: "s", Name: "adopted"}, Mode: entry.CopyModeWiden}
-	rewritten := entry.PendingCopy{Table: schema.TableName{Namespace: "s", Name: "rewritten"}, Mode: entry.CopyModeHold, IsCancelable: true}
+	rewritten := entry.PendingCopy{Table: schema.TableName{Namespace: "s", Name: "rewritten"}, Mode: entry.CopyModePause, IsCancelable: true}
 	record := order.Record{Settings: &order.Settings{CopyTables: []entry.PendingCopy{pending, adopted, rewritten}}}
 	requireParsed(t, appendRecord(nil, &record), &record)
 }

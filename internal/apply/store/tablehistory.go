@@ -20,12 +20,12 @@ type TableHistory struct {
 	HasInsertTrigger bool
 	HasChildren      bool // by inheritance
 	// UserRowCondition is the WHERE clause that excludes the rows which an extension has inserted, if any.
-	UserRowCondition  string
-	PublisherOID      pg.OID   // of the table from which the rows came, or 0
-	LocalColumns      []string // the subscription has neither created them, nor written them directly or through an ancestor
-	HasPairingConsent bool     // see GetPairingConsentSQL
-	HasRemovalConsent bool     // see GetRemovalConsentSQL
-	RetiredColumns    []string // those that the publisher has dropped
+	UserRowCondition       string
+	PublisherOID           pg.OID   // of the table from which the rows came, or 0
+	LocalColumns           []string // the subscription has neither created them, nor written them directly or through an ancestor
+	HasPairingConfirmation bool     // see GetPairingConfirmationSQL
+	HasRemovalConfirmation bool     // see GetRemovalConfirmationSQL
+	RetiredColumns         []string // those that the publisher has dropped
 	// DefaultColumns lists the columns whose default is a constant of a built-in type, and DefaultValues those constants as SQL.
 	DefaultColumns, DefaultValues []string
 }

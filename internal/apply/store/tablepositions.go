@@ -22,11 +22,11 @@ const (
 		WHERE r.subscription_id = $1 AND (latest.state = 'retired' OR kind.is_partitioned OR kind.relhassubclass)
 		ORDER BY latest.publisher_oid, latest.id DESC`
 
-	recordDepartureSQL = `INSERT INTO pgfanout.table_positions VALUES ($1::int8, $2::int8::oid, 0, $3::int8, $4::int8)
+	recordSliceRemovalSQL = `INSERT INTO pgfanout.table_positions VALUES ($1::int8, $2::int8::oid, 0, $3::int8, $4::int8)
 		ON CONFLICT (subscription_id, publisher_oid) DO UPDATE SET departure_lsn = $3, stored_lsn = $4`
 )
 
-// ListTablePositions returns the records that concern a Prepare entry at or above minLSN. It omits the departure of a table
+// ListTablePositions returns the records that concern a Prepare entry at or above minLSN. It omits the slice removal of a table
 // that the subscriber has dropped, or that another subscription writes.
 func (s *Store) ListTablePositions(ctx context.Context, minLSN pg.LSN) ([]protocol.TablePosition, error) {
 	rows, _ := s.Conn.Query(ctx, `WITH positions AS (SELECT * FROM pgfanout.table_positions WHERE subscription_id = $1 AND greatest(copy_lsn, departure_lsn) > $2),
@@ -40,10 +40,10 @@ func (s *Store) ListTablePositions(ctx context.Context, minLSN pg.LSN) ([]protoc
 				WHERE r.subscription_id = $1 AND r.table_oid <> retired.table_oid AND retired.table_oid IN (SELECT pg_partition_ancestors(r.table_oid)) AND latest.state <> 'retired') END
 		FROM positions LEFT JOIN retired USING (publisher_oid) LEFT JOIN pg_class ON oid = table_oid`, s.ID, int64(minLSN)) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (position protocol.TablePosition, err error) {
-		var copyLSN, storedLSN, departureLSN int64
-		err = row.Scan(&position.OID, &copyLSN, &storedLSN, &departureLSN, &position.RetiredName.Namespace, &position.RetiredName.Name,
+		var copyLSN, storedLSN, sliceRemovalLSN int64
+		err = row.Scan(&position.OID, &copyLSN, &storedLSN, &sliceRemovalLSN, &position.RetiredName.Namespace, &position.RetiredName.Name,
 			&position.IsParent, &position.RetiredLeaves, &position.HasLayout, &position.AttachedTables)
-		position.CopyLSN, position.StoredLSN, position.DepartureLSN = pg.LSN(copyLSN), pg.LSN(storedLSN), pg.LSN(departureLSN)
+		position.CopyLSN, position.StoredLSN, position.SliceRemovalLSN = pg.LSN(copyLSN), pg.LSN(storedLSN), pg.LSN(sliceRemovalLSN)
 		return position, err
 	})
 }
@@ -55,15 +55,15 @@ func (s *Store) FindRetiredTable(ctx context.Context, publisherOID pg.OID) (tabl
 	return table, err
 }
 
-// RecordDeparture stores protocol.TablePosition.DepartureLSN and StoredLSN.
-func (s *Store) RecordDeparture(ctx context.Context, departure entry.Departure) error {
-	_, err := s.Conn.Exec(ctx, recordDepartureSQL, int64(s.ID), int64(departure.Table), int64(departure.LSN), int64(departure.StoredLSN))
+// RecordSliceRemoval stores protocol.TablePosition.SliceRemovalLSN and StoredLSN.
+func (s *Store) RecordSliceRemoval(ctx context.Context, sliceRemoval entry.SliceRemoval) error {
+	_, err := s.Conn.Exec(ctx, recordSliceRemovalSQL, int64(s.ID), int64(sliceRemoval.Table), int64(sliceRemoval.LSN), int64(sliceRemoval.StoredLSN))
 	return err
 }
 
-// QueueDeparture queues the statement of RecordDeparture.
-func (id ID) QueueDeparture(conn *pipeline.Conn, departure entry.Departure) {
-	conn.Queue(recordDepartureSQL, int64(id), int64(departure.Table), int64(departure.LSN), int64(departure.StoredLSN))
+// QueueSliceRemoval queues the statement of RecordSliceRemoval.
+func (id ID) QueueSliceRemoval(conn *pipeline.Conn, sliceRemoval entry.SliceRemoval) {
+	conn.Queue(recordSliceRemovalSQL, int64(id), int64(sliceRemoval.Table), int64(sliceRemoval.LSN), int64(sliceRemoval.StoredLSN))
 }
 
 // FindRetiredName returns protocol.TablePosition.RetiredName, or the zero value.

@@ -31,7 +31,7 @@ func (s *Store) ListUnrecordedTables(ctx context.Context) ([]UnrecordedTable, er
 
 // GetNameMatchSQL returns the statement that records that the columns of table up to lastNumber were matched only by their names.
 func GetNameMatchSQL(table pg.OID, lastNumber int16) string {
-	return GetExpressionConsentSQL(table, SourceExpression{Number: nameMatchNumber, OID: pg.OID(lastNumber)})
+	return GetExpressionConfirmationSQL(table, SourceExpression{Number: nameMatchNumber, OID: pg.OID(lastNumber)})
 }
 
 // IsMatchedByName reports whether a statement of GetNameMatchSQL has covered column.

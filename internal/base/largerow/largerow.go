@@ -51,12 +51,12 @@ func (r *Reservation) Acquire(ctx context.Context, rowSize int) error {
 	return nil
 }
 
-// IsHeld reports whether the reservation has a part of the budget.
-func (r *Reservation) IsHeld() bool { return r.size > 0 }
+// IsPaused reports whether the reservation has a part of the budget.
+func (r *Reservation) IsPaused() bool { return r.size > 0 }
 
 // Release returns the reservation to the budget. The caller must have dropped its references to the row.
 func (r *Reservation) Release() {
-	if r.IsHeld() {
+	if r.IsPaused() {
 		budget.Release(r.size)
 		r.size = 0
 	}

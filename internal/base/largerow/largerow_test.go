@@ -14,7 +14,7 @@ func TestRowAboveBudgetExcludesOtherLargeRows(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
-	if err := second.Acquire(ctx, MinSize); !errors.Is(err, context.DeadlineExceeded) || second.IsHeld() {
+	if err := second.Acquire(ctx, MinSize); !errors.Is(err, context.DeadlineExceeded) || second.IsPaused() {
 		t.Fatalf("expected a timeout and no reservation, actual %v and %d bytes", err, second.size)
 	}
 	first.Release()

@@ -10,8 +10,8 @@ import (
 	"pgfanout/internal/publication"
 )
 
-// checkResyncConsents names the tables at which a resync, as after a lost slot, can stop unless it gets a flag.
-func (c *checker) checkResyncConsents(ctx context.Context, conn *pgx.Conn, s *subscriber, targets []publication.Table) error {
+// checkResyncConfirmations names the tables at which a resync, as after a lost slot, can stop unless it gets a flag.
+func (c *checker) checkResyncConfirmations(ctx context.Context, conn *pgx.Conn, s *subscriber, targets []publication.Table) error {
 	const query = `SELECT EXISTS (SELECT FROM pg_catalog.pg_attribute
 		WHERE attrelid = (SELECT oid FROM pg_catalog.pg_class WHERE relname = $2 AND relnamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1))
 			AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attname::text <> ALL ($3))`

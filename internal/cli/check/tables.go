@@ -147,7 +147,7 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(c.checkOverlaps(ctx, conn, existing), c.checkConfinedFunctions(ctx, conn, existing), c.checkResyncConsents(ctx, conn, s, targets)); err != nil {
+	if err = errors.Join(c.checkOverlaps(ctx, conn, existing), c.checkConfinedFunctions(ctx, conn, existing), c.checkResyncConfirmations(ctx, conn, s, targets)); err != nil {
 		return err
 	}
 	for index, reason := range reasons {

@@ -40,7 +40,7 @@ var (
 	}
 	messageTypes = map[entry.MessageKind]string{
 		entry.MessageInsert: "insert", entry.MessageUpdate: "update", entry.MessageDelete: "delete", entry.MessageTruncate: "truncate",
-		entry.MessageSchema: "schema", entry.MessageFill: "add_column", entry.MessageFailure: "failure",
+		entry.MessageSchema: "schema", entry.MessageAddedColumnValue: "add_column", entry.MessageFailure: "failure",
 	}
 )
 
@@ -62,8 +62,8 @@ func (p *printer) printMessage(message entry.Message) (err error) {
 		err = p.describeTruncate(output, message)
 	case entry.MessageSchema:
 		err = p.describeSchema(output, message)
-	case entry.MessageFill:
-		err = p.describeFill(output, message)
+	case entry.MessageAddedColumnValue:
+		err = p.describeAddedColumnValue(output, message)
 	case entry.MessageFailure:
 		var failure entry.Failure
 		if failure, err = entry.ParseFailure(message); err == nil {
@@ -157,8 +157,8 @@ func (p *printer) describeSchema(output *line, message entry.Message) error {
 	return nil
 }
 
-func (p *printer) describeFill(output *line, message entry.Message) error {
-	fill, err := entry.ParseFill(message)
+func (p *printer) describeAddedColumnValue(output *line, message entry.Message) error {
+	fill, err := entry.ParseAddedColumnValue(message)
 	if err != nil {
 		return err
 	}

@@ -284,7 +284,7 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 			}
 			if omission.Replacement != nil && r.target.IsFullyPublished {
 				omission.CopyRequest = entry.AppendCopyRequired(nil, entry.CopyRequired{
-					Table: r.table.Name, Reason: "the transaction that was to restore a missing row was erased", Mode: entry.CopyModeHold,
+					Table: r.table.Name, Reason: "the transaction that was to restore a missing row was erased", Mode: entry.CopyModePause,
 				})
 			}
 			r.identifyRow(&omission, found.key)

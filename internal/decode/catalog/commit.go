@@ -161,7 +161,7 @@ func (m *Mirror) discardDescriptors(nodes map[groupKey]bool) {
 
 // describeChange returns the difference between the descriptors in previous and those in next.
 func (m *Mirror) describeChange(ending *transaction, previous map[pg.OID]*Relation, next *descriptors) *schema.Change {
-	change := &schema.Change{Publications: m.publications, Refills: ending.listRefills(refilledClasses), HasOrigins: true}
+	change := &schema.Change{Publications: m.publications, TableRewrites: ending.listTableRewrites(rewriteTargetClasses), HasOrigins: true}
 	change.TransientLinks = ending.listTransientLinks(next)
 	wasUnbound := ending.findUnboundClasses()
 	// The final rows of a reattached partition can equal the committed ones.
@@ -179,7 +179,7 @@ func (m *Mirror) describeChange(ending *transaction, previous map[pg.OID]*Relati
 			change.Reattached = append(change.Reattached, oid)
 		case isTable(after) && (!isTable(before) || !areRelationsEqual(before.Relation, after.Relation)):
 			change.Relations = append(change.Relations, after.Relation)
-			hasAllRows := ending.hasMarker(refilledClasses, oid) || ending.hasMarker(createdClasses, oid) && !ending.hasUnknownValues(oid)
+			hasAllRows := ending.hasMarker(rewriteTargetClasses, oid) || ending.hasMarker(createdClasses, oid) && !ending.hasUnknownValues(oid)
 			if !isTable(before) && hasAllRows {
 				change.Created = append(change.Created, oid)
 			}

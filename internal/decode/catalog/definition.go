@@ -33,18 +33,18 @@ const (
 	unannouncedDefinitions // 0, 0
 
 	// Markers, which exist only in an overlay.
-	createdClasses     // 0, class OID
-	rewrittenClasses   // 0, class OID
-	renamedEnums       // 0, type OID; only version 1 wrote it
-	addedColumns       // 0, class OID and attnum: the pg_attribute row
-	transientFiles     // 0, file node: the pg_class row of the transient heap
-	writtenFiles       // 0, file node of a transient heap
-	refilledClasses    // 0, class OID: the last schema.Refill
-	startedRefills     // like refilledClasses, until TakeRefills returns it
-	overwrittenClasses // 0, class OID; see admission.go
-	convertedColumns   // class OID, attnum; see conversion.go
-	reloggedClasses    // 0, class OID
-	newAncestors       // class OID, ancestor OID; see RecordInsert
+	createdClasses       // 0, class OID
+	rewrittenClasses     // 0, class OID
+	renamedEnums         // 0, type OID; only version 1 wrote it
+	addedColumns         // 0, class OID and attnum: the pg_attribute row
+	transientFiles       // 0, file node: the pg_class row of the transient heap
+	writtenFiles         // 0, file node of a transient heap
+	rewriteTargetClasses // 0, class OID: the last schema.TableRewrite
+	startedTableRewrites // like rewriteTargetClasses, until TakeTableRewrites returns it
+	overwrittenClasses   // 0, class OID; see admission.go
+	convertedColumns     // class OID, attnum; see conversion.go
+	reloggedClasses      // 0, class OID
+	newAncestors         // class OID, ancestor OID; see RecordInsert
 
 	catalogIDCount
 )

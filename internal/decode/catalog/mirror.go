@@ -157,7 +157,7 @@ func (m *Mirror) TakeAddedColumns(topLevelXID, currentXID pg.XID) []AddedColumn 
 			continue
 		}
 		for index, column := range relation.Table.Columns {
-			// The marker has the value in the type of ADD COLUMN. After a conversion, a refill supplies the values.
+			// The marker has the value in the type of ADD COLUMN. After a conversion, a table rewrite supplies the values.
 			if column.Number == attribute.getInt16(attributeNumber) && column.Generated == 0 &&
 				open.getRepresentation(column.Type.OID) == open.getRepresentation(attribute.getOID(attributeType)) {
 				columns = append(columns, AddedColumn{relation.Table, index, newAbsentValue(&attribute, visible.getType(column.Type.OID))})

@@ -17,7 +17,7 @@ func (m *Mirror) AddOrigin(relation *Relation, topLevelXID pg.XID) *Relation {
 		relation.withOrigin = relation
 		table := *relation.Table
 		if relation.isTransient {
-			table.Origin |= schema.OriginRefill
+			table.Origin |= schema.OriginTableRewrite
 		}
 		if m.isDetached(relation, m.getDescriptors(topLevelXID)) {
 			table.Origin |= schema.OriginDetached

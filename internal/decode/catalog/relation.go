@@ -154,7 +154,7 @@ func (d *descriptors) getRelation(oid pg.OID) *Relation {
 		relation.Kind = KindToast
 	case class.getOID(classRewrite) != 0:
 		// The rows of a transient heap are those of its table, whose columns have already changed.
-		if rewritten, _ := d.getObject(pgClass, class.getOID(classRewrite)); d.isRefillable(rewritten) {
+		if rewritten, _ := d.getObject(pgClass, class.getOID(classRewrite)); d.isRewritable(rewritten) {
 			relation.OID, relation.isTransient = rewritten.getOID(classOID), true
 			d.describeTable(relation, rewritten)
 		}

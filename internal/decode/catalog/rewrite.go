@@ -13,9 +13,9 @@ import (
 )
 
 // A rewrite fills a transient heap and then gives its file to the table. ALTER TABLE logs the recomputed
-// rows as heap inserts, which the decoder delivers: a refill. VACUUM FULL and CLUSTER log whole pages of
+// rows as heap inserts, which the decoder delivers: a table rewrite. VACUUM FULL and CLUSTER log whole pages of
 // unchanged rows, and REPACK (CONCURRENTLY) logs them as inserts that are not for decoding.
-// If nothing is logged, the table is empty, which is a refill without rows.
+// If nothing is logged, the table is empty, which is a table rewrite without rows.
 
 func isLogicalInsert(record *wal.Record) bool {
 	var insert wal.Insert
@@ -38,7 +38,7 @@ func (t *transaction) observeTransientBlock(xid pg.XID, fileNode pg.OID, isRecom
 		t.markValuesUnknown(xid, table)
 	default:
 		t.setMarker(xid, rewrittenClasses, table)
-		t.startRefill(xid, schema.Refill{Table: table, FileNode: fileNode})
+		t.startTableRewrite(xid, schema.TableRewrite{Table: table, FileNode: fileNode})
 	}
 }
 
@@ -50,7 +50,7 @@ func (t *transaction) markClassUpdate(xid pg.XID, before, after *fields) {
 	isSwap := fileNode != before.getOID(classFileNode) && transient != nil && !lacksFields(transient, pgClass) && isUserTable(after)
 	if isSwap && !t.hasMarker(writtenFiles, fileNode) {
 		t.setMarker(xid, writtenFiles, fileNode)
-		t.startRefill(xid, schema.Refill{Table: oid, FileNode: fileNode, IsEmpty: true})
+		t.startTableRewrite(xid, schema.TableRewrite{Table: oid, FileNode: fileNode, IsEmpty: true})
 	}
 	// Row changes are not replicated while a table is unlogged or in the private schema.
 	switch isEntering := t.isPublishable(after) && !t.isPublishable(before); {
@@ -62,32 +62,32 @@ func (t *transaction) markClassUpdate(xid pg.XID, before, after *fields) {
 	}
 }
 
-func (t *transaction) startRefill(xid pg.XID, refill schema.Refill) {
-	value := schema.AppendRefill(nil, refill)
-	t.writeRow(xid, makeKey(refilledClasses, 0, refill.Table), value)
-	t.writeRow(xid, makeKey(startedRefills, 0, refill.Table), value)
+func (t *transaction) startTableRewrite(xid pg.XID, tableRewrite schema.TableRewrite) {
+	value := schema.AppendTableRewrite(nil, tableRewrite)
+	t.writeRow(xid, makeKey(rewriteTargetClasses, 0, tableRewrite.Table), value)
+	t.writeRow(xid, makeKey(startedTableRewrites, 0, tableRewrite.Table), value)
 }
 
 // markValuesUnknown records that a table's values have changed in a way that WAL does not show.
 func (t *transaction) markValuesUnknown(xid pg.XID, table pg.OID) {
 	t.setMarker(xid, rewrittenClasses, table)
-	if t.hasMarker(refilledClasses, table) {
-		t.writeRow(xid, makeKey(refilledClasses, 0, table), nil)
+	if t.hasMarker(rewriteTargetClasses, table) {
+		t.writeRow(xid, makeKey(rewriteTargetClasses, 0, table), nil)
 	}
 }
 
 func (t *transaction) hasUnknownValues(table pg.OID) bool {
-	return t.hasMarker(rewrittenClasses, table) && !t.hasMarker(refilledClasses, table)
+	return t.hasMarker(rewrittenClasses, table) && !t.hasMarker(rewriteTargetClasses, table)
 }
 
-// listRefills returns the rows of refilledClasses or startedRefills that belong to tables.
-func (t *transaction) listRefills(id catalogID) (refills []schema.Refill) {
+// listTableRewrites returns the rows of rewriteTargetClasses or startedTableRewrites that belong to tables.
+func (t *transaction) listTableRewrites(id catalogID) (tableRewrites []schema.TableRewrite) {
 	for _, marked := range t.overlay[groupKey{catalog: id}] {
-		if class, _ := t.getObject(pgClass, pg.OID(marked.member)); marked.row != nil && t.isRefillable(class) {
-			refills = append(refills, schema.ReadRefill(codec.NewReader(marked.row)))
+		if class, _ := t.getObject(pgClass, pg.OID(marked.member)); marked.row != nil && t.isRewritable(class) {
+			tableRewrites = append(tableRewrites, schema.ReadTableRewrite(codec.NewReader(marked.row)))
 		}
 	}
-	return refills
+	return tableRewrites
 }
 
 // listConversions returns the rows of convertedColumns, sorted by table.
@@ -104,28 +104,28 @@ func (t *transaction) listConversions() (conversions []schema.Conversion) {
 	return conversions
 }
 
-// isRefillable is like isPublishable, but includes an unlogged table, which SET LOGGED refills.
-func (v view) isRefillable(class *fields) bool {
+// isRewritable is like isPublishable, but includes an unlogged table, which SET LOGGED table rewrites.
+func (v view) isRewritable(class *fields) bool {
 	return class.getByte(classKind) == classKindTable && class.getOID(classOID) >= pg.FirstNormalOID &&
 		class.getOID(classRewrite) == 0 && v.getNamespaceName(class.getOID(classNamespace)) != privateNamespace
 }
 
-// TakeRefills returns the refills that a transaction has started since the last call. Call it like, and
+// TakeTableRewrites returns the table rewrites that a transaction has started since the last call. Call it like, and
 // after, TakeAddedColumns.
-func (m *Mirror) TakeRefills(topLevelXID, currentXID pg.XID) []schema.Refill {
+func (m *Mirror) TakeTableRewrites(topLevelXID, currentXID pg.XID) []schema.TableRewrite {
 	if len(m.transactions) == 0 {
 		return nil
 	}
 	open := m.transactions[topLevelXID]
-	if open == nil || !open.hasStartedRefills {
+	if open == nil || !open.hasStartedTableRewrites {
 		return nil
 	}
-	refills := open.listRefills(startedRefills)
-	for _, refill := range refills {
-		open.writeRow(currentXID, makeKey(startedRefills, 0, refill.Table), nil)
+	tableRewrites := open.listTableRewrites(startedTableRewrites)
+	for _, tableRewrite := range tableRewrites {
+		open.writeRow(currentXID, makeKey(startedTableRewrites, 0, tableRewrite.Table), nil)
 	}
-	open.hasStartedRefills = false
-	return refills
+	open.hasStartedTableRewrites = false
+	return tableRewrites
 }
 
 // markOutdatedTypes precedes the commit of overlay. RENAME VALUE and the changes of a composite type do not wait for another

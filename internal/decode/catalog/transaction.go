@@ -30,8 +30,8 @@ type transaction struct {
 	generation  uint64
 	// hasAddedColumns is false only if addedColumns has no row.
 	hasAddedColumns bool
-	// hasStartedRefills is false only if TakeRefills has nothing to return.
-	hasStartedRefills bool
+	// hasStartedTableRewrites is false only if TakeTableRewrites has nothing to return.
+	hasStartedTableRewrites bool
 	// hasTransientFiles is true if transientFiles ever had a row.
 	hasTransientFiles bool
 }
@@ -51,7 +51,7 @@ func (t *transaction) writeRow(xid pg.XID, key rowKey, value row) {
 func (t *transaction) invalidateKey(key rowKey) {
 	t.descriptors = nil
 	t.hasAddedColumns = t.hasAddedColumns || key.group.catalog == addedColumns
-	t.hasStartedRefills = t.hasStartedRefills || key.group.catalog == startedRefills
+	t.hasStartedTableRewrites = t.hasStartedTableRewrites || key.group.catalog == startedTableRewrites
 	t.hasTransientFiles = t.hasTransientFiles || key.group.catalog == transientFiles
 }
 

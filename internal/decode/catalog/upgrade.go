@@ -29,7 +29,7 @@ var earlierCatalogIDs = map[int][]catalogID{
 	2: {
 		pgClass, pgAttribute, pgType, pgIndex, pgNamespace, pgEnum, pgInherits, pgRange, pgPublication, pgPublicationRel,
 		pgPublicationNamespace, filterChunks, pgPartitionedTable, classesByFile, rangesByMultirange, incompleteClasses, unannouncedDefinitions,
-		createdClasses, rewrittenClasses, renamedEnums, addedColumns, transientFiles, writtenFiles, refilledClasses, startedRefills,
+		createdClasses, rewrittenClasses, renamedEnums, addedColumns, transientFiles, writtenFiles, rewriteTargetClasses, startedTableRewrites,
 	},
 }
 

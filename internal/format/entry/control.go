@@ -42,23 +42,23 @@ func ParseTruncate(message Message) (Truncate, error) {
 	})
 }
 
-// Fill gives the value that ADD COLUMN assigned to all existing rows without writing them.
-type Fill struct {
+// AddedColumnValue gives the value that ADD COLUMN assigned to all existing rows without writing them.
+type AddedColumnValue struct {
 	Table       schema.TableID
 	ColumnIndex uint16 // index into the descriptor's Columns
 	Value       Value
 }
 
-// AppendFill appends a Fill message.
-func AppendFill(dst []byte, fill Fill) []byte {
-	message := codec.AppendInteger(codec.AppendInteger(StartMessage(dst, MessageFill), fill.Table), fill.ColumnIndex)
+// AppendAddedColumnValue appends a AddedColumnValue message.
+func AppendAddedColumnValue(dst []byte, fill AddedColumnValue) []byte {
+	message := codec.AppendInteger(codec.AppendInteger(StartMessage(dst, MessageAddedColumnValue), fill.Table), fill.ColumnIndex)
 	return FinishMessage(codec.AppendBytes(message, fill.Value), len(dst))
 }
 
-// ParseFill decodes a Fill message. The value aliases the message.
-func ParseFill(message Message) (Fill, error) {
-	return parseBody(message, func(r *codec.Reader) Fill {
-		fill := Fill{Table: codec.ReadInteger[schema.TableID](r), ColumnIndex: codec.ReadInteger[uint16](r), Value: r.ReadBytes()}
+// ParseAddedColumnValue decodes a AddedColumnValue message. The value aliases the message.
+func ParseAddedColumnValue(message Message) (AddedColumnValue, error) {
+	return parseBody(message, func(r *codec.Reader) AddedColumnValue {
+		fill := AddedColumnValue{Table: codec.ReadInteger[schema.TableID](r), ColumnIndex: codec.ReadInteger[uint16](r), Value: r.ReadBytes()}
 		if Tuple(fill.Value).Split(make([]Value, 1)) != nil {
 			r.Fail()
 		}

@@ -40,8 +40,8 @@ func FuzzParseControl(f *testing.F) {
 			Partitions: []schema.Partition{{Name: name, KeyColumns: []string{"value"}, Values: values}},
 			AddedValue: &schema.AddedValue{Column: "value", Value: AppendNull(nil)},
 		}}),
-		AppendFill(nil, Fill{Value: AppendNull(nil)}), AppendCopyStart(nil, CopyStart{Prepares: []UnresolvedPrepare{{LSN: 1}}}),
-		AppendRefill(nil, schema.Refill{Table: 1, FileNode: 2}),
+		AppendAddedColumnValue(nil, AddedColumnValue{Value: AppendNull(nil)}), AppendCopyStart(nil, CopyStart{Prepares: []UnresolvedPrepare{{LSN: 1}}}),
+		AppendTableRewrite(nil, schema.TableRewrite{Table: 1, FileNode: 2}),
 	} {
 		f.Add(message.GetBody())
 	}
@@ -50,11 +50,11 @@ func FuzzParseControl(f *testing.F) {
 		requireStableEncoding(t, message, ParseTable, AppendTable)
 		requireStableEncoding(t, message, ParseSchema, AppendSchema)
 		requireStableEncoding(t, message, ParseTruncate, AppendTruncate)
-		requireStableEncoding(t, message, ParseFill, AppendFill)
+		requireStableEncoding(t, message, ParseAddedColumnValue, AppendAddedColumnValue)
 		requireStableEncoding(t, message, ParseFailure, AppendFailure)
 		requireStableEncoding(t, message, ParseCopyRequired, AppendCopyRequired)
 		requireStableEncoding(t, message, ParseCopyStart, AppendCopyStart)
 		requireStableEncoding(t, message, ParseSchemaChange, AppendSchemaChange)
-		requireStableEncoding(t, message, ParseRefill, AppendRefill)
+		requireStableEncoding(t, message, ParseTableRewrite, AppendTableRewrite)
 	})
 }

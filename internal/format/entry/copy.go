@@ -11,14 +11,14 @@ type CopyMode uint8
 
 // The copy modes.
 const (
-	// CopyModeHold stops the stream before the entry. That entry and all later ones commit with the copy.
-	CopyModeHold CopyMode = iota
+	// CopyModePause stops the stream before the entry. That entry and all later ones commit with the copy.
+	CopyModePause CopyMode = iota
 	// CopyModeOmit continues without the table, which is new to the slice.
 	CopyModeOmit
 	// CopyModeWiden continues with the table's earlier rows and columns, which are among the later ones. For a
 	// copy that only an operator has requested, they are the same.
 	CopyModeWiden
-	// CopyModeExclude is CopyModeHold for a table whose changes the applier could not apply in a Copy entry, which must omit them all.
+	// CopyModeExclude is CopyModePause for a table whose changes the applier could not apply in a Copy entry, which must omit them all.
 	CopyModeExclude
 )
 
@@ -32,7 +32,7 @@ type CopyRequired struct {
 // AppendCopyRequired appends a CopyRequired message.
 func AppendCopyRequired(dst []byte, required CopyRequired) []byte {
 	message := codec.AppendBytes(schema.AppendTableName(StartMessage(dst, MessageCopyRequired), required.Table), required.Reason)
-	if required.Mode != CopyModeHold {
+	if required.Mode != CopyModePause {
 		message = codec.AppendInteger(message, required.Mode)
 	}
 	return FinishMessage(message, len(dst))
@@ -61,8 +61,8 @@ type PendingCopy struct {
 	IsCancelable bool
 }
 
-// IsHeld reports whether the stream is held for the copy.
-func (p PendingCopy) IsHeld() bool { return p.Mode == CopyModeHold || p.Mode == CopyModeExclude }
+// IsPaused reports whether the stream is held for the copy.
+func (p PendingCopy) IsPaused() bool { return p.Mode == CopyModePause || p.Mode == CopyModeExclude }
 
 // PrepareEffect tells how a copy affects a transaction that is prepared at the copy's position.
 type PrepareEffect uint8
@@ -86,8 +86,8 @@ type UnresolvedPrepare struct {
 	Messages []byte
 }
 
-// Departure is a table that the entry at LSN has removed from the slice. Transactions that were prepared before keep their rows of it.
-type Departure struct {
+// SliceRemoval is a table that the entry at LSN has removed from the slice. Transactions that were prepared before keep their rows of it.
+type SliceRemoval struct {
 	Table     pg.OID
 	LSN       pg.LSN
 	StoredLSN pg.LSN // as in protocol.TablePosition
@@ -105,7 +105,7 @@ type CopyStart struct {
 	// AlteredTables has the results of ListAlteredTables for the entries that a held stream has skipped.
 	AlteredTables []schema.TableName
 	// Departures has those of the same entries that precede the verdict of an earlier Prepare entry.
-	Departures []Departure
+	SliceRemovals []SliceRemoval
 	// IntersectedTables has the tables whose copies those entries have canceled. Their changes can conflict with outdated rows.
 	IntersectedTables []pg.OID
 	// OmittedLeaves has the targets with a change that their roots lack, unless the subscriber has those targets below them.
@@ -117,8 +117,8 @@ func AppendCopyStart(dst []byte, start CopyStart) []byte {
 	message := codec.AppendList(StartMessage(dst, MessageCopyStart), start.Prepares, func(dst []byte, prepare UnresolvedPrepare) []byte {
 		return codec.AppendBytes(codec.AppendInteger(codec.AppendInteger(dst, prepare.LSN), prepare.Effect), prepare.Messages)
 	})
-	message = codec.AppendList(codec.AppendList(message, start.AlteredTables, schema.AppendTableName), start.Departures, func(dst []byte, departure Departure) []byte {
-		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, departure.Table), departure.LSN), departure.StoredLSN)
+	message = codec.AppendList(codec.AppendList(message, start.AlteredTables, schema.AppendTableName), start.SliceRemovals, func(dst []byte, sliceRemoval SliceRemoval) []byte {
+		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, sliceRemoval.Table), sliceRemoval.LSN), sliceRemoval.StoredLSN)
 	})
 	message = codec.AppendList(codec.AppendList(message, start.IntersectedTables, codec.AppendInteger), start.OmittedLeaves, func(dst []byte, leaf RemainingLeaf) []byte {
 		return codec.AppendInteger(codec.AppendInteger(dst, leaf.Root), leaf.Target)
@@ -131,8 +131,8 @@ func ParseCopyStart(message Message) (CopyStart, error) {
 	return parseBody(message, func(r *codec.Reader) CopyStart {
 		return CopyStart{Prepares: codec.ReadList(r, func(r *codec.Reader) UnresolvedPrepare {
 			return UnresolvedPrepare{LSN: codec.ReadInteger[pg.LSN](r), Effect: codec.ReadInteger[PrepareEffect](r), Messages: r.ReadBytes()}
-		}), AlteredTables: codec.ReadList(r, schema.ReadTableName), Departures: codec.ReadList(r, func(r *codec.Reader) Departure {
-			return Departure{Table: codec.ReadInteger[pg.OID](r), LSN: codec.ReadInteger[pg.LSN](r), StoredLSN: codec.ReadInteger[pg.LSN](r)}
+		}), AlteredTables: codec.ReadList(r, schema.ReadTableName), SliceRemovals: codec.ReadList(r, func(r *codec.Reader) SliceRemoval {
+			return SliceRemoval{Table: codec.ReadInteger[pg.OID](r), LSN: codec.ReadInteger[pg.LSN](r), StoredLSN: codec.ReadInteger[pg.LSN](r)}
 		}), IntersectedTables: codec.ReadList(r, codec.ReadInteger[pg.OID]), OmittedLeaves: codec.ReadList(r, func(r *codec.Reader) RemainingLeaf {
 			return RemainingLeaf{Root: codec.ReadInteger[pg.OID](r), Target: codec.ReadInteger[pg.OID](r)}
 		})}

@@ -29,24 +29,24 @@ type MessageKind uint8
 
 // The kinds of message, with the type of each body. Version 1 also sent 'N', 'M' and 'A' to an applier.
 const (
-	MessageBegin          MessageKind = 'B' // Header
-	MessageEnd            MessageKind = 'E' // empty
-	MessageTable          MessageKind = 'T' // schema.Table
-	MessageSchema         MessageKind = 'S' // schema.Change; only in the change log
-	MessagePreparedSchema MessageKind = 'P' // schema.Change; only in the change log, in a Prepare entry
-	MessageRefill         MessageKind = 'W' // schema.Refill; only in the change log
-	MessageSchemaChange   MessageKind = 'H' // a list of schema.TableChange; only to an applier
-	MessageInsert         MessageKind = 'I' // Row
-	MessageUpdate         MessageKind = 'U' // Row
-	MessageDelete         MessageKind = 'D' // Row
-	MessageTruncate       MessageKind = 'X' // Truncate
-	MessageFill           MessageKind = 'L' // Fill; only in the change log
-	MessageFailure        MessageKind = 'F' // Failure
-	MessageCopyRequired   MessageKind = 'R' // CopyRequired; in the change log, only in a Prepare entry
-	MessageCopyStart      MessageKind = 'C' // CopyStart; only to an applier
-	MessageCopyChanges    MessageKind = 'm' // empty; in a Copy entry, precedes the changes that the staged rows lack
-	MessageCopyInstall    MessageKind = 'c' // empty; in a Copy entry, follows those changes
-	MessageDocument       MessageKind = 'j' // JSON; only in the answers to a copy's requests
+	MessageBegin            MessageKind = 'B' // Header
+	MessageEnd              MessageKind = 'E' // empty
+	MessageTable            MessageKind = 'T' // schema.Table
+	MessageSchema           MessageKind = 'S' // schema.Change; only in the change log
+	MessagePreparedSchema   MessageKind = 'P' // schema.Change; only in the change log, in a Prepare entry
+	MessageTableRewrite     MessageKind = 'W' // schema.TableRewrite; only in the change log
+	MessageSchemaChange     MessageKind = 'H' // a list of schema.TableChange; only to an applier
+	MessageInsert           MessageKind = 'I' // Row
+	MessageUpdate           MessageKind = 'U' // Row
+	MessageDelete           MessageKind = 'D' // Row
+	MessageTruncate         MessageKind = 'X' // Truncate
+	MessageAddedColumnValue MessageKind = 'L' // AddedColumnValue; only in the change log
+	MessageFailure          MessageKind = 'F' // Failure
+	MessageCopyRequired     MessageKind = 'R' // CopyRequired; in the change log, only in a Prepare entry
+	MessageCopyStart        MessageKind = 'C' // CopyStart; only to an applier
+	MessageCopyChanges      MessageKind = 'm' // empty; in a Copy entry, precedes the changes that the staged rows lack
+	MessageCopyInstall      MessageKind = 'c' // empty; in a Copy entry, follows those changes
+	MessageDocument         MessageKind = 'j' // JSON; only in the answers to a copy's requests
 )
 
 // MessageHeaderSize is the size of a message without its body.

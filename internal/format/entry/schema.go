@@ -11,14 +11,14 @@ func AppendPreparedSchema(dst []byte, change *schema.Change) []byte {
 	return FinishMessage(schema.AppendChange(StartMessage(dst, MessagePreparedSchema), change), len(dst))
 }
 
-// AppendRefill appends a Refill message. The Insert messages of the table that follow are all of its rows.
-func AppendRefill(dst []byte, refill schema.Refill) []byte {
-	return FinishMessage(schema.AppendRefill(StartMessage(dst, MessageRefill), refill), len(dst))
+// AppendTableRewrite appends a TableRewrite message. The Insert messages of the table that follow are all of its rows.
+func AppendTableRewrite(dst []byte, tableRewrite schema.TableRewrite) []byte {
+	return FinishMessage(schema.AppendTableRewrite(StartMessage(dst, MessageTableRewrite), tableRewrite), len(dst))
 }
 
-// ParseRefill decodes a Refill message.
-func ParseRefill(message Message) (schema.Refill, error) {
-	return parseBody(message, schema.ReadRefill)
+// ParseTableRewrite decodes a TableRewrite message.
+func ParseTableRewrite(message Message) (schema.TableRewrite, error) {
+	return parseBody(message, schema.ReadTableRewrite)
 }
 
 // AppendSchemaChange appends a SchemaChange message. Its changes take effect together, so that tables can

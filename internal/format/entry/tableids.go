@@ -8,8 +8,8 @@ func AppendTableIDs(ids []schema.TableID, message Message) []schema.TableID {
 	case MessageInsert, MessageUpdate, MessageDelete:
 		row, _ := ParseRow(message)
 		ids = append(ids, row.Table)
-	case MessageFill:
-		fill, _ := ParseFill(message)
+	case MessageAddedColumnValue:
+		fill, _ := ParseAddedColumnValue(message)
 		ids = append(ids, fill.Table)
 	case MessageRowBlock:
 		block, _ := ParseRowBlock(message)

@@ -56,7 +56,7 @@ type Removal struct {
 	HasUnsentRows bool
 }
 
-// Rewrite describes the refills of a table or of its partitions.
+// Rewrite describes the table rewrites of a table or of its partitions.
 type Rewrite struct {
 	FileNode           pg.OID  // one of the new files, which identifies the rewrite
 	ConvertedColumns   []int16 // the numbers of the published columns that have a Conversion
@@ -80,7 +80,7 @@ type TableChange struct {
 	// IsFullyPublished is false if the subscriber may be meant to keep rows that the publisher no longer has.
 	IsFullyPublished bool
 	Removals         []Removal
-	Rewrite          Rewrite // zero without a refill
+	Rewrite          Rewrite // zero without a table rewrite
 	// IsListed reports that a publication names the table or an ancestor, instead of only its schema or all tables.
 	IsListed bool
 	// HasNewParent reports that the table was attached, detached or both.
@@ -103,15 +103,15 @@ type TableChange struct {
 	// UpdatedColumns is set in a change without another effect. It lists the numbers of the columns whose values may have
 	// passed to other rows by changes that the stream omits, because a rewrite follows.
 	UpdatedColumns []int16
-	// EndsRefill is set in a change without another effect. The inserts that follow are not rows of the table's rewrite.
-	EndsRefill bool
+	// EndsTableRewrite is set in a change without another effect. The inserts that follow are not rows of the table's rewrite.
+	EndsTableRewrite bool
 	// Relatives has the ancestors and Partitions of a table that enters the slice with RowsCopied.
 	Relatives []Relative
 }
 
-// IsRefillNotice reports whether the change only describes the rows of a rewrite that an earlier change has announced.
-func (c *TableChange) IsRefillNotice() bool {
-	return len(c.UpdatedColumns) > 0 || c.EndsRefill
+// IsTableRewriteNotice reports whether the change only describes the rows of a rewrite that an earlier change has announced.
+func (c *TableChange) IsTableRewriteNotice() bool {
+	return len(c.UpdatedColumns) > 0 || c.EndsTableRewrite
 }
 
 // HasEffect reports whether a subscriber may have to do anything.
@@ -196,12 +196,12 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	})
 	dst = codec.AppendList(codec.AppendInteger(dst, change.Rewrite.FileNode), change.Rewrite.ConvertedColumns, codec.AppendInteger)
 	dst = codec.AppendList(codec.AppendBool(dst, change.Rewrite.WasUnlogged), change.UpdatedColumns, codec.AppendInteger)
-	dst = codec.AppendBool(dst, change.EndsRefill)
+	dst = codec.AppendBool(dst, change.EndsTableRewrite)
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
 	})
 	dst = codec.AppendList(dst, change.DroppedColumns, codec.AppendInteger)
-	if change.After == nil { // subscribers store departures, so their encoding must remain that of 0.4.0
+	if change.After == nil { // subscribers store slice removals, so their encoding must remain that of 0.4.0
 		return dst
 	}
 	return codec.AppendList(codec.AppendBool(dst, change.Rewrite.MayLackConversions), change.Relatives, appendRelative)
@@ -227,7 +227,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 			FileNode: codec.ReadInteger[pg.OID](r), ConvertedColumns: codec.ReadList(r, codec.ReadInteger[int16]),
 			WasUnlogged: r.ReadBool(),
 		},
-		UpdatedColumns: codec.ReadList(r, codec.ReadInteger[int16]), EndsRefill: r.ReadBool(),
+		UpdatedColumns: codec.ReadList(r, codec.ReadInteger[int16]), EndsTableRewrite: r.ReadBool(),
 		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
 			return &AddedValue{Column: r.ReadString(), Value: bytes.Clone(r.ReadBytes())}
 		}),

@@ -186,7 +186,7 @@ func appendVersion2Fields(dst []byte, change *Change) []byte {
 	for _, relation := range change.Relations {
 		dst = appendOptional(dst, labels.omitLabels(relation.Definition), appendDefinition)
 	}
-	dst = codec.AppendList(codec.AppendList(dst, change.Refills, AppendRefill), change.Withdrawn, codec.AppendInteger)
+	dst = codec.AppendList(codec.AppendList(dst, change.TableRewrites, AppendTableRewrite), change.Withdrawn, codec.AppendInteger)
 	dst = codec.AppendList(codec.AppendList(dst, change.Reattached, codec.AppendInteger), change.Relogged, codec.AppendInteger)
 	return codec.AppendList(dst, change.Conversions, func(dst []byte, conversion Conversion) []byte {
 		return codec.AppendInteger(codec.AppendInteger(dst, conversion.Table), conversion.Column)
@@ -258,7 +258,7 @@ func readVersion2Fields(r *codec.Reader, change *Change, flags changeFlags) {
 			change.Relations[index].Definition = definition
 		}
 	}
-	change.Refills = codec.ReadList(r, ReadRefill)
+	change.TableRewrites = codec.ReadList(r, ReadTableRewrite)
 	change.Withdrawn = codec.ReadList(r, codec.ReadInteger[pg.OID])
 	change.Reattached = codec.ReadList(r, codec.ReadInteger[pg.OID])
 	if flags&changeIsVersion3 != 0 {
@@ -269,12 +269,12 @@ func readVersion2Fields(r *codec.Reader, change *Change, flags changeFlags) {
 	}
 }
 
-// AppendRefill appends the encoding of refill.
-func AppendRefill(dst []byte, refill Refill) []byte {
-	return codec.AppendBool(codec.AppendInteger(codec.AppendInteger(dst, refill.Table), refill.FileNode), refill.IsEmpty)
+// AppendTableRewrite appends the encoding of table rewrite.
+func AppendTableRewrite(dst []byte, tableRewrite TableRewrite) []byte {
+	return codec.AppendBool(codec.AppendInteger(codec.AppendInteger(dst, tableRewrite.Table), tableRewrite.FileNode), tableRewrite.IsEmpty)
 }
 
-// ReadRefill reads a value written by AppendRefill.
-func ReadRefill(r *codec.Reader) Refill {
-	return Refill{Table: codec.ReadInteger[pg.OID](r), FileNode: codec.ReadInteger[pg.OID](r), IsEmpty: r.ReadBool()}
+// ReadTableRewrite reads a value written by AppendTableRewrite.
+func ReadTableRewrite(r *codec.Reader) TableRewrite {
+	return TableRewrite{Table: codec.ReadInteger[pg.OID](r), FileNode: codec.ReadInteger[pg.OID](r), IsEmpty: r.ReadBool()}
 }

@@ -93,8 +93,8 @@ type Change struct {
 	Created []pg.OID
 	// Rewritten lists the relations whose values may have changed without row changes.
 	Rewritten []pg.OID
-	// Refills holds the last refill of each relation, unless its values changed in another way afterwards.
-	Refills []Refill
+	// TableRewrites holds the last table rewrite of each relation, unless its values changed in another way afterwards.
+	TableRewrites []TableRewrite
 	// Withdrawn lists the members of Dropped that still exist, such as those that became unlogged.
 	Withdrawn []pg.OID
 	// Reattached lists the members of Relations that were detached and attached again. In between, their rows
@@ -124,8 +124,8 @@ type Conversion struct {
 	Column int16
 }
 
-// Refill identifies a table rewrite that logged all rows of the table as inserts.
-type Refill struct {
+// TableRewrite identifies a table rewrite that logged all rows of the table as inserts.
+type TableRewrite struct {
 	Table    pg.OID
 	FileNode pg.OID
 	IsEmpty  bool

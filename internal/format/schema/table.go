@@ -110,8 +110,8 @@ type Origin uint8
 
 // The origins of rows.
 const (
-	OriginRefill   Origin = 1 << iota // by a rewrite of the table
-	OriginDetached                    // after it detached the table from a partition ancestor
+	OriginTableRewrite Origin = 1 << iota // by a rewrite of the table
+	OriginDetached                        // after it detached the table from a partition ancestor
 )
 
 // TableName is a schema-qualified name.

@@ -16,7 +16,7 @@ type columnKey struct {
 	number   int16
 }
 
-// addedValues has the value that ADD COLUMN gave to the rows of a relation. A later Fill message replaces that of a
+// addedValues has the value that ADD COLUMN gave to the rows of a relation. A later AddedColumnValue message replaces that of a
 // prepared transaction which was rolled back.
 type addedValues map[columnKey]addedValue
 
@@ -33,8 +33,8 @@ func (v addedValue) getValue(laterType *schema.Type) *protocol.AddedValue {
 	return v.value
 }
 
-func (a addedValues) addFill(message entry.Message, descriptors map[schema.TableID]*schema.Table) error {
-	fill, err := entry.ParseFill(message)
+func (a addedValues) addAddedColumnValue(message entry.Message, descriptors map[schema.TableID]*schema.Table) error {
+	fill, err := entry.ParseAddedColumnValue(message)
 	table := descriptors[fill.Table]
 	if err != nil || table == nil || int(fill.ColumnIndex) >= len(table.Columns) {
 		return err
@@ -50,7 +50,7 @@ func (a addedValues) addFill(message entry.Message, descriptors map[schema.Table
 	return nil
 }
 
-// selectValues returns protocol.TablePlan.AddedValues. A source without a Fill message was created with the column.
+// selectValues returns protocol.TablePlan.AddedValues. A source without a AddedColumnValue message was created with the column.
 func (a addedValues) selectValues(target *publication.Table) map[int16]*protocol.AddedValue {
 	values := map[int16]*protocol.AddedValue{}
 	for _, source := range target.Sources {

@@ -91,8 +91,8 @@ func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.Co
 				descriptors[table.ID] = table.Intern()
 			}
 			return err
-		case entry.MessageFill:
-			return comparison.added.addFill(message, descriptors)
+		case entry.MessageAddedColumnValue:
+			return comparison.added.addAddedColumnValue(message, descriptors)
 		case entry.MessageSchema:
 			clear(descriptors)
 			changes, err = filter.ListTargetChanges(message)

@@ -62,7 +62,7 @@ func (w *switchWriter) writeSwitch(ctx context.Context) error {
 	if err = w.checkDepartedTables(ctx, selected, end.LSN); err != nil {
 		return w.classifyCopyError(err)
 	}
-	if !w.IsHeld() {
+	if !w.IsPaused() {
 		if err = w.sendEntries(ctx, end.LSN); err != nil {
 			return err
 		}
@@ -113,13 +113,13 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 		return err
 	}
 	start := entry.CopyStart{Prepares: prepares, AlteredTables: selected.altered.listNames(), IntersectedTables: selected.intersectedTables, OmittedLeaves: selected.omittedLeaves}
-	for oid, departure := range selected.departures {
-		if departure.HasLaterRows || len(prepares) > 0 && prepares[0].LSN < departure.LSN {
-			start.Departures = append(start.Departures, entry.Departure{Table: oid, LSN: departure.LSN, StoredLSN: departure.StoredLSN})
+	for oid, sliceRemoval := range selected.sliceRemovals {
+		if sliceRemoval.HasLaterRows || len(prepares) > 0 && prepares[0].LSN < sliceRemoval.LSN {
+			start.SliceRemovals = append(start.SliceRemovals, entry.SliceRemoval{Table: oid, LSN: sliceRemoval.LSN, StoredLSN: sliceRemoval.StoredLSN})
 		}
 	}
 	output := &outputBuffer{next: w.Send, messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), start)}
-	if w.IsHeld() && selected.excluded != nil {
+	if w.IsPaused() && selected.excluded != nil {
 		if err = w.sendSkippedEntries(ctx, selected, end.LSN, output.write); err != nil {
 			return err
 		}
@@ -137,7 +137,7 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 			return err
 		}
 	}
-	if w.IsHeld() && selected.excluded != nil {
+	if w.IsPaused() && selected.excluded != nil {
 		if err = w.sendKeyChanges(ctx, selected, end.LSN, output.write); err != nil {
 			return err
 		}
@@ -228,7 +228,7 @@ func (w *switchWriter) listUnresolvedPrepares(ctx context.Context, selected *sel
 		len(selected.excluded) != len(w.PendingCopies)
 	var prepares []entry.UnresolvedPrepare
 	for _, lsn := range slices.Sorted(maps.Keys(isOverlapping)) {
-		isUnsent := w.IsHeld() && (lsn >= w.Position || slices.Contains(w.PreparesToResend, lsn)) && !slices.Contains(w.SkippedLSNs, lsn)
+		isUnsent := w.IsPaused() && (lsn >= w.Position || slices.Contains(w.PreparesToResend, lsn)) && !slices.Contains(w.SkippedLSNs, lsn)
 		prepare := entry.UnresolvedPrepare{LSN: lsn}
 		switch {
 		case isUnsent, isOverlapping[lsn] && (hasSliceChanged || lsn < redefinitionLSN):
@@ -282,8 +282,8 @@ func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *select
 		isCopied[target.Table.ID] = true
 		history.positions[target.Table.OID] = protocol.TablePosition{OID: target.Table.OID, CopyLSN: endLSN}
 	}
-	for oid, departure := range selected.departures {
-		history.positions[oid] = protocol.TablePosition{OID: oid, DepartureLSN: departure.LSN, StoredLSN: departure.StoredLSN, RetiredName: protocol.NewTableName(departure.Name)}
+	for oid, sliceRemoval := range selected.sliceRemovals {
+		history.positions[oid] = protocol.TablePosition{OID: oid, SliceRemovalLSN: sliceRemoval.LSN, StoredLSN: sliceRemoval.StoredLSN, RetiredName: protocol.NewTableName(sliceRemoval.Name)}
 	}
 	byLSN := map[pg.LSN]*entry.UnresolvedPrepare{}
 	for index := range prepares {

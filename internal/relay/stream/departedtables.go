@@ -14,8 +14,8 @@ import (
 	"pgfanout/internal/publication"
 )
 
-// departureChecker examines the omitted changes of the tables that left the slice while they awaited a copy. No snapshot replaces those.
-type departureChecker struct {
+// sliceRemovalChecker examines the omitted changes of the tables that left the slice while they awaited a copy. No snapshot replaces those.
+type sliceRemovalChecker struct {
 	*switchWriter
 	selected    *selection
 	filter      *publication.Filter // only follows the slice
@@ -26,12 +26,12 @@ type departureChecker struct {
 // checkDepartedTables fails if such a table is incomplete, lacks its part of a deleted Prepare entry, or is a kept partition that lacks inserts.
 func (w *switchWriter) checkDepartedTables(ctx context.Context, selected *selection, endLSN pg.LSN) error {
 	if name := selected.incompleteTable; name != (schema.TableName{}) {
-		return newDepartureFailure(name).WithTable(name)
+		return newSliceRemovalFailure(name).WithTable(name)
 	}
 	startLSN := w.Position
 	if len(selected.excluded) > len(selected.targets) {
 		startLSN = w.getOmissionLSN()
-	} else if selected.excluded == nil || !w.IsHeld() { // a table that takes the name of another holds the stream
+	} else if selected.excluded == nil || !w.IsPaused() { // a table that takes the name of another holds the stream
 		return nil
 	}
 	state, err := w.readState(ctx, startLSN)
@@ -42,7 +42,7 @@ func (w *switchWriter) checkDepartedTables(ctx context.Context, selected *select
 	if err != nil {
 		return err
 	}
-	checker := &departureChecker{
+	checker := &sliceRemovalChecker{
 		switchWriter: w, selected: selected, filter: publication.NewFilter(w.Publications, state, nil),
 		descriptors: map[schema.TableID]*schema.Table{}, isCopied: map[pg.OID]bool{},
 	}
@@ -54,7 +54,7 @@ func (w *switchWriter) checkDepartedTables(ctx context.Context, selected *select
 	return w.readOmittedEntries(ctx, startLSN, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, checker.checkMessage) })
 }
 
-func (c *departureChecker) checkMessage(message entry.Message) error {
+func (c *sliceRemovalChecker) checkMessage(message entry.Message) error {
 	switch message.GetKind() {
 	case entry.MessageTable:
 		table, err := entry.ParseSharedTable(message)
@@ -88,20 +88,20 @@ func (c *departureChecker) checkMessage(message entry.Message) error {
 	return nil
 }
 
-func (c *departureChecker) hasCopiedTarget(oid pg.OID) bool {
+func (c *sliceRemovalChecker) hasCopiedTarget(oid pg.OID) bool {
 	target, _ := c.filter.FindSource(oid)
 	return target != nil && c.isCopied[target.Table.OID]
 }
 
 // isKeptPartition reports whether a partition whose inserts are published is removed later, and the subscriber keeps its rows.
-func (c *departureChecker) isKeptPartition(oid pg.OID) bool {
+func (c *sliceRemovalChecker) isKeptPartition(oid pg.OID) bool {
 	_, source := c.filter.FindSource(oid)
 	return source.Actions&schema.ActionInsert != 0 && (c.KeepsPartitions || source.Actions&schema.ActionDelete == 0) &&
 		c.filter.GetState().Relations.Get(oid).Parent != 0 && c.selected.state.Relations.Get(oid).Parent == 0
 }
 
 // requireCopied takes a source that has a change. The failure names a pending table, so that an operator's request for its copy ends it.
-func (c *departureChecker) requireCopied(oid pg.OID) error {
+func (c *sliceRemovalChecker) requireCopied(oid pg.OID) error {
 	target, source := c.filter.FindSource(oid)
 	if target == nil || !c.selected.excluded[target.Table.Name] || c.isCopied[oid] {
 		return nil
@@ -110,10 +110,10 @@ func (c *departureChecker) requireCopied(oid pg.OID) error {
 	if pending.IsRequested {
 		return nil
 	}
-	return newDepartureFailure(source.Table.Name).WithTable(pending.Table)
+	return newSliceRemovalFailure(source.Table.Name).WithTable(pending.Table)
 }
 
-func newDepartureFailure(name schema.TableName) *failure.Error {
+func newSliceRemovalFailure(name schema.TableName) *failure.Error {
 	return failure.New(failure.CodeCopyRequired, "%s left the publication while it awaited a copy, so the subscriber lacks its last changes; "+
 		"a resync continues without them", name)
 }

@@ -30,7 +30,7 @@ func SkipHeartbeats(ctx context.Context, options Options, limit pg.LSN) (pg.LSN,
 		})
 	}
 	options.PreparesToResend = nil
-	if options.IsHeld() {
+	if options.IsPaused() {
 		options.PendingCopies = slices.DeleteFunc(slices.Clone(options.PendingCopies), func(pending entry.PendingCopy) bool { return pending.Mode != entry.CopyModeOmit })
 	}
 	err := options.sendEntries(ctx, limit)

@@ -21,7 +21,7 @@ import (
 // inserted meanwhile, and then updated or removed in a way that the subscriber does not follow. The Copy entry deletes the
 // snapshot's version of such rows, and repeats their changes. If it cannot identify them, only an operator can request the copy.
 
-// maxTrackedChangeCount limits the memory of a keptRowFinder.
+// maxTrackedChangeCount limits the memory of a retainedRowFinder.
 const maxTrackedChangeCount = 500_000
 
 // changeID identifies a row message by its entry and its index among that entry's rows.
@@ -41,8 +41,8 @@ func (id *changeID) observeMessage(message entry.Message, header *entry.Header) 
 	return err
 }
 
-// keptRowFinder reads the resolved log from the first omitted entry on.
-type keptRowFinder struct {
+// retainedRowFinder reads the resolved log from the first omitted entry on.
+type retainedRowFinder struct {
 	snapshot    *protocol.CopySnapshot
 	targets     map[pg.OID]*publication.Table
 	filter      *publication.Filter // only follows the slice
@@ -56,7 +56,7 @@ type keptRowFinder struct {
 
 // sendKeptRows passes to next the changes of the kept rows of the tables that were staged in one snapshot.
 func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, snapshot *protocol.CopySnapshot, names []schema.TableName, endLSN pg.LSN, next messageHandler) error {
-	finder := &keptRowFinder{
+	finder := &retainedRowFinder{
 		snapshot: snapshot, targets: map[pg.OID]*publication.Table{},
 		descriptors: map[schema.TableID]*schema.Table{}, sources: map[pg.OID]*omittedRows{}, seed: maphash.MakeSeed(),
 	}
@@ -134,7 +134,7 @@ func newKeptRowsFailure(target *publication.Table) error {
 		"which lacks their inserted versions; `pgfanout dump` shows them").WithTable(target.Table.Name)
 }
 
-func (f *keptRowFinder) observeMessage(message entry.Message) error {
+func (f *retainedRowFinder) observeMessage(message entry.Message) error {
 	if err := f.current.observeMessage(message, &f.header); err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (f *keptRowFinder) observeMessage(message entry.Message) error {
 }
 
 // observeMissingRows takes the ChangedTables message that replaces the rows of a deleted Prepare entry.
-func (f *keptRowFinder) observeMissingRows(message entry.Message) error {
+func (f *retainedRowFinder) observeMissingRows(message entry.Message) error {
 	oids, err := entry.ParseChangedTables(message)
 	for _, target := range f.targets {
 		for _, source := range target.Sources {
@@ -176,7 +176,7 @@ func (f *keptRowFinder) observeMissingRows(message entry.Message) error {
 }
 
 // checkTransientLinks follows a Schema message.
-func (f *keptRowFinder) checkTransientLinks(message entry.Message) error {
+func (f *retainedRowFinder) checkTransientLinks(message entry.Message) error {
 	change, err := entry.ParseSharedSchema(message)
 	if err != nil {
 		return err
@@ -192,7 +192,7 @@ func (f *keptRowFinder) checkTransientLinks(message entry.Message) error {
 }
 
 // checkSources follows a Schema message.
-func (f *keptRowFinder) checkSources() error {
+func (f *retainedRowFinder) checkSources() error {
 	for oid, rows := range f.sources {
 		if target, source := f.filter.FindSource(oid); target != nil && target.Table.OID == rows.target.Table.OID {
 			rows.isUnknown = rows.isUnknown || source.Table.ID != rows.descriptor && !lacksEntry(f.snapshot, &f.header)
@@ -207,7 +207,7 @@ func (f *keptRowFinder) checkSources() error {
 	return nil
 }
 
-func (f *keptRowFinder) observeChange(message entry.Message, table *schema.Table) error {
+func (f *retainedRowFinder) observeChange(message entry.Message, table *schema.Table) error {
 	kind, rows := message.GetKind(), f.sources[table.OID]
 	if kind == entry.MessageInsert && table.Origin == 0 {
 		target, source := f.filter.FindSource(table.OID)
@@ -233,7 +233,7 @@ func (f *keptRowFinder) observeChange(message entry.Message, table *schema.Table
 	return nil
 }
 
-func (f *keptRowFinder) trackRow(rows *omittedRows, message entry.Message, table *schema.Table) error {
+func (f *retainedRowFinder) trackRow(rows *omittedRows, message entry.Message, table *schema.Table) error {
 	kind := message.GetKind()
 	rows.hasUnpublishedChange = rows.hasUnpublishedChange || rows.isUnpublished(kind)
 	if rows.isUnknown = rows.isUnknown || kind != entry.MessageInsert && table.Identity == schema.IdentityNone; rows.isUnknown {
@@ -266,7 +266,7 @@ func splitVersions(message entry.Message, table *schema.Table) (oldValues, newVa
 	return oldValues, newValues, nil
 }
 
-func (f *keptRowFinder) hashIdentity(values []entry.Value, table *schema.Table) uint64 {
+func (f *retainedRowFinder) hashIdentity(values []entry.Value, table *schema.Table) uint64 {
 	var key []byte
 	for index, column := range table.Columns {
 		if column.IsKey {

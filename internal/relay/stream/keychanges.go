@@ -23,7 +23,7 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 	if len(tracker.tables) == 0 {
 		return nil
 	}
-	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, isRefilled: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}, lacksChanges: map[pg.OID]bool{}}
+	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, hasNewRows: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}, lacksChanges: map[pg.OID]bool{}}
 	earlier, err := w.readState(ctx, w.Position)
 	if err != nil {
 		return err
@@ -52,14 +52,14 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 	}
 	hasRewrittenKey := func(oid pg.OID) bool {
 		before, after := earlier.Relations.Get(oid), selected.state.Relations.Get(oid)
-		hasNewRows, isRewritten := history.isRefilled[oid]
+		hasNewRows, isRewritten := history.hasNewRows[oid]
 		return isRewritten && !hasSameKeyIndex(before, after) && (hasNewRows || !hasZoneConversion(before.Table, after.Table))
 	}
 	for _, target := range selected.targets {
 		name := target.Table.Name
 		hasUnknownKeys := func(oid pg.OID) bool {
 			return hasRewrittenKey(oid) || history.lacksChanges[oid] || tracker.hasFailedChange[target.Table.OID] && history.hasOldKeys[oid] ||
-				tracker.tables[name].unboundedRemovalLSN != 0 && history.isRefilled[oid] // its inserts are not new rows
+				tracker.tables[name].unboundedRemovalLSN != 0 && history.hasNewRows[oid] // its inserts are not new rows
 		}
 		switch table := tracker.tables[name]; {
 		case err != nil || table == nil:
@@ -81,7 +81,7 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 // relationHistory is what the unfiltered log shows of each relation.
 type relationHistory struct {
 	oids         map[schema.TableID]pg.OID
-	isRefilled   map[pg.OID]bool // has a key for each rewritten relation
+	hasNewRows   map[pg.OID]bool // has a key for each rewritten relation
 	hasOldKeys   map[pg.OID]bool // a change has an old tuple, so it may have released a key
 	lacksChanges map[pg.OID]bool // it was unlogged within one transaction, or the decoder has discarded rows
 }
@@ -109,7 +109,7 @@ func (h *relationHistory) observeMessage(message entry.Message) (bool, error) {
 		for index := 0; err == nil && index < len(change.Rewritten); index++ {
 			oid := change.Rewritten[index]
 			h.lacksChanges[oid] = h.lacksChanges[oid] || slices.Contains(change.Relogged, oid) && !slices.Contains(change.Created, oid)
-			h.isRefilled[oid] = h.isRefilled[oid] || slices.ContainsFunc(change.Refills, func(refill schema.Refill) bool { return refill.Table == oid })
+			h.hasNewRows[oid] = h.hasNewRows[oid] || slices.ContainsFunc(change.TableRewrites, func(tableRewrite schema.TableRewrite) bool { return tableRewrite.Table == oid })
 		}
 		return true, err
 	default:

@@ -13,7 +13,7 @@ import (
 // passes those rows as they were logged, which is right only if nothing of this affects them.
 type tableLoad struct {
 	isLoaded      map[pg.OID]bool // has a key for each created table
-	isAltered     map[pg.OID]bool // by a Fill or Refill message, while loaded
+	isAltered     map[pg.OID]bool // by a AddedColumnValue or TableRewrite message, while loaded
 	isOverwritten map[pg.OID]bool
 	hasRows       bool
 }
@@ -34,9 +34,9 @@ func (l tableLoads) observeMessage(message entry.Message, xid pg.XID, oids map[s
 			l[xid].isLoaded[oid] = false
 		}
 	case load == nil:
-	case kind == entry.MessageRefill:
-		refill, err := entry.ParseRefill(message)
-		load.addChange(kind, refill.Table)
+	case kind == entry.MessageTableRewrite:
+		tableRewrite, err := entry.ParseTableRewrite(message)
+		load.addChange(kind, tableRewrite.Table)
 		return err
 	default:
 		for _, id := range entry.AppendTableIDs(nil, message) {
@@ -50,7 +50,7 @@ func (l *tableLoad) addChange(kind entry.MessageKind, oid pg.OID) {
 	switch isLoaded, isCreated := l.isLoaded[oid]; {
 	case kind == entry.MessageInsert && isCreated:
 		l.isLoaded[oid], l.hasRows = true, true
-	case kind == entry.MessageFill || kind == entry.MessageRefill:
+	case kind == entry.MessageAddedColumnValue || kind == entry.MessageTableRewrite:
 		l.isAltered[oid] = isLoaded
 	case kind != entry.MessageInsert && !isCreated && l.hasRows:
 		l.isOverwritten[oid] = true

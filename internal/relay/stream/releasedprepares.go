@@ -18,7 +18,7 @@ func (o *Options) ListCopyablePrepares(ctx context.Context) (lsns []pg.LSN, err 
 		return pending.Table != schema.TableName{} && !pending.IsRequested
 	}
 	if len(o.PreparesToResend) == 0 || slices.ContainsFunc(o.PendingCopies, isForSchemaChange) ||
-		slices.ContainsFunc(o.TablePositions, func(position protocol.TablePosition) bool { return position.DepartureLSN > o.PreparesToResend[0] }) {
+		slices.ContainsFunc(o.TablePositions, func(position protocol.TablePosition) bool { return position.SliceRemovalLSN > o.PreparesToResend[0] }) {
 		return nil, nil
 	}
 	endLSN := o.Log.GetEnd().LSN

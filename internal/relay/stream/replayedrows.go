@@ -127,7 +127,7 @@ func (p *replayPlan) addRows(rows *omittedRows) error {
 
 // newVersionDeleter returns a handler for entries of the log. For each INSERT and UPDATE, it passes to next a Delete
 // of the new version of the row, if a copy selects that.
-func (f *keptRowFinder) newVersionDeleter(publications []string, state *schema.State, names []schema.TableName, next messageHandler) messageHandler {
+func (f *retainedRowFinder) newVersionDeleter(publications []string, state *schema.State, names []schema.TableName, next messageHandler) messageHandler {
 	// With all actions, the filters of an INSERT are those of the copy, and a descriptor has what a DELETE needs.
 	complete := *state
 	complete.Publications = slices.Clone(state.Publications)

@@ -51,20 +51,20 @@ func (h *deliveryHistory) ReadDeliveredState(prepareLSN pg.LSN, target pg.OID) (
 	return h.preparedState, err
 }
 
-func (h *deliveryHistory) ReadDeparture(prepareLSN pg.LSN, target pg.OID) (publication.Departure, error) {
+func (h *deliveryHistory) ReadSliceRemoval(prepareLSN pg.LSN, target pg.OID) (publication.SliceRemoval, error) {
 	position := h.positions[target]
-	if position.DepartureLSN <= prepareLSN {
-		return publication.Departure{}, nil
+	if position.SliceRemovalLSN <= prepareLSN {
+		return publication.SliceRemoval{}, nil
 	}
-	state, err := h.readState(position.DepartureLSN)
-	departure := publication.Departure{
-		State: state, LSN: position.DepartureLSN, Name: position.RetiredName.ToSchema(), StoredLSN: position.StoredLSN,
+	state, err := h.readState(position.SliceRemovalLSN)
+	sliceRemoval := publication.SliceRemoval{
+		State: state, LSN: position.SliceRemovalLSN, Name: position.RetiredName.ToSchema(), StoredLSN: position.StoredLSN,
 		IsParent: position.IsParent, RetiredLeaves: position.RetiredLeaves, HasLayout: position.HasLayout, AttachedTables: position.AttachedTables,
 	}
 	if err == nil && position.StoredLSN != 0 {
-		departure.StoredState, err = h.readRetainedState(position.StoredLSN)
+		sliceRemoval.StoredState, err = h.readRetainedState(position.StoredLSN)
 	}
-	return departure, err
+	return sliceRemoval, err
 }
 
 func (h *deliveryHistory) VisitTableVersions(table pg.OID, startLSN, endLSN pg.LSN, visit func(*schema.State)) error {

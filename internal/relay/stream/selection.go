@@ -49,7 +49,7 @@ type selection struct {
 	altered   nameSet // see entry.CopyStart
 	// These are the results of the filter for the entries that a held stream skips.
 	incompleteTable   schema.TableName
-	departures        map[pg.OID]publication.Departure
+	sliceRemovals     map[pg.OID]publication.SliceRemoval
 	intersectedTables []pg.OID
 	attachedOIDs      []pg.OID
 	omittedLeaves     []entry.RemainingLeaf // attachEarlyPrepares adds those of its entries
@@ -125,7 +125,7 @@ func (p *copyPlanner) findExcluded(ctx context.Context, endLSN pg.LSN, selected 
 	for _, pending := range p.PendingCopies {
 		excluded[pending.Table] = true
 	}
-	for previousCount := 0; p.IsHeld() && len(excluded) > previousCount; {
+	for previousCount := 0; p.IsPaused() && len(excluded) > previousCount; {
 		previousCount = len(excluded)
 		filter, err := p.readSkippedEntries(ctx, endLSN, selected, selected.altered.newAlteredCollector(selected.transient.newCollector()))
 		if err != nil {
@@ -134,7 +134,7 @@ func (p *copyPlanner) findExcluded(ctx context.Context, endLSN pg.LSN, selected 
 		for _, name := range filter.ListAwaitingCopy() {
 			excluded[name] = true
 		}
-		selected.incompleteTable, selected.departures = filter.GetIncompleteTable(), filter.GetHeldDepartures()
+		selected.incompleteTable, selected.sliceRemovals = filter.GetIncompleteTable(), filter.GetHeldSliceRemovals()
 		selected.intersectedTables, selected.attachedOIDs = filter.ListIntersectedTables(), filter.ListAttachedTables()
 		selected.omittedLeaves = filter.ListOmittedLeaves()
 	}
@@ -221,7 +221,7 @@ func (p *copyPlanner) readMissingKeys(ctx context.Context, snapshot *protocol.Co
 func (p *copyPlanner) filterMissingChanges(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN, filter *publication.Filter, next messageHandler) error {
 	// The staged rows already have the added columns.
 	changes := newMessageFilter(func(message entry.Message) (bool, error) {
-		return message.GetKind() != entry.MessageFill, nil
+		return message.GetKind() != entry.MessageAddedColumnValue, nil
 	}, newFilterHandler(filter, newUnwrapper(next)))
 	selectMissing := newSelector(func(header *entry.Header) bool { return lacksEntry(snapshot, header) },
 		newResolver(ctx, p.getLogSource(), changes))

@@ -80,9 +80,9 @@ type Options struct {
 	CopyableLSNs     []pg.LSN // the result of ListCopyablePrepares, if the slot has given up a Prepare entry that is needed
 }
 
-// IsHeld reports whether the next entry must be the Copy entry.
-func (o *Options) IsHeld() bool {
-	return o.Position == 0 || slices.ContainsFunc(o.PendingCopies, entry.PendingCopy.IsHeld)
+// IsPaused reports whether the next entry must be the Copy entry.
+func (o *Options) IsPaused() bool {
+	return o.Position == 0 || slices.ContainsFunc(o.PendingCopies, entry.PendingCopy.IsPaused)
 }
 
 // Run sends the stream until ctx is done or an error occurs. With Staged, its last entry is a Copy entry.
@@ -92,7 +92,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	switch {
 	case len(options.Staged) > 0:
 		err = options.sendSwitch(ctx)
-	case options.IsHeld():
+	case options.IsPaused():
 	default:
 		err = options.sendEntries(ctx, noLimit)
 	}
@@ -156,7 +156,7 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 // names no table: it has those of the transaction if that commits (see findExcluded), and none if it rolls back.
 func (o *Options) holdForDeletedPrepare(ctx context.Context, lsn pg.LSN) error {
 	messages := entry.AppendBegin(nil, &entry.Header{Kind: entry.Prepare, LSN: lsn, EndLSN: lsn + 1})
-	required := entry.CopyRequired{Reason: "the change log no longer has the transaction that was prepared at LSN " + lsn.String(), Mode: entry.CopyModeHold}
+	required := entry.CopyRequired{Reason: "the change log no longer has the transaction that was prepared at LSN " + lsn.String(), Mode: entry.CopyModePause}
 	if err := o.Send(entry.AppendEnd(entry.AppendCopyRequired(messages, required))); err != nil {
 		return err
 	}

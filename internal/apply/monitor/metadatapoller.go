@@ -23,9 +23,9 @@ const (
 	maxFollowInterval = time.Minute
 )
 
-// follower copies from the publisher what is not in the stream: the values of sequences, and the origins
+// metadataPoller copies from the publisher what is not in the stream: the values of sequences, and the origins
 // by which package cycle detects a cycle. Its connection also serves the FillfactorAdjuster.
-type follower struct {
+type metadataPoller struct {
 	*connection.Connector
 	relay       *status.RelayClient
 	Conn        *pgx.Conn
@@ -34,15 +34,15 @@ type follower struct {
 	cycles      *cycle.Detector
 }
 
-// OpenFollower fails if the subscription is known to close a cycle.
-func OpenFollower(c *connection.Connector, relay *status.RelayClient, cycles *cycle.Detector, fillfactors *FillfactorAdjuster, isCopying bool) (*follower, error) {
+// OpenMetadataPoller fails if the subscription is known to close a cycle.
+func OpenMetadataPoller(c *connection.Connector, relay *status.RelayClient, cycles *cycle.Detector, fillfactors *FillfactorAdjuster, isCopying bool) (*metadataPoller, error) {
 	utf8Connector := *c
 	utf8Connector.Encoding = "UTF8"
 	conn, err := utf8Connector.JoinSession("SET lock_timeout = '100ms'; SET synchronous_commit = local")
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{Connector: c, relay: relay, Conn: conn, cycles: cycles, failures: task.NewFailureLog(fillfactors.logger, "maintain the sequences and fillfactors")}
+	f := &metadataPoller{Connector: c, relay: relay, Conn: conn, cycles: cycles, failures: task.NewFailureLog(fillfactors.logger, "maintain the sequences and fillfactors")}
 	f.fillfactors = fillfactors
 	if err := f.checkCycle(); err != nil {
 		sqlconn.Close(conn)
@@ -55,7 +55,7 @@ func OpenFollower(c *connection.Connector, relay *status.RelayClient, cycles *cy
 	return f, nil
 }
 
-func (f *follower) FollowPublisher(isCopying func() bool) error {
+func (f *metadataPoller) FollowPublisher(isCopying func() bool) error {
 	defer sqlconn.Close(f.Conn)
 	var previousDuration time.Duration
 	for interval := minFollowInterval; task.Sleep(f.Ctx, interval) == nil; {
@@ -74,7 +74,7 @@ func (f *follower) FollowPublisher(isCopying func() bool) error {
 	return nil
 }
 
-func (f *follower) checkCycle() error {
+func (f *metadataPoller) checkCycle() error {
 	ctx, cancel := context.WithTimeout(f.Ctx, connection.ControlTimeout)
 	defer cancel()
 	if isPossible, err := cycle.IsPossible(ctx, f.Conn); err != nil {
@@ -97,7 +97,7 @@ func (f *follower) checkCycle() error {
 }
 
 // ProbeCycle returns when the received messages may be applied.
-func (f *follower) ProbeCycle(messages []byte) error {
+func (f *metadataPoller) ProbeCycle(messages []byte) error {
 	delay, err := f.cycles.ObserveMessages(messages, time.Now())
 	if err != nil || delay == 0 {
 		return err
@@ -105,7 +105,7 @@ func (f *follower) ProbeCycle(messages []byte) error {
 	return task.Sleep(f.Ctx, delay)
 }
 
-func (f *follower) adjustFillfactors(isCopying bool) error {
+func (f *metadataPoller) adjustFillfactors(isCopying bool) error {
 	ctx, cancel := context.WithTimeout(f.Ctx, connection.ControlTimeout)
 	defer cancel()
 	if isCopying {
@@ -118,7 +118,7 @@ func (f *follower) adjustFillfactors(isCopying bool) error {
 	return nil // a VACUUM holds the lock
 }
 
-func (f *follower) advanceSequences() error {
+func (f *metadataPoller) advanceSequences() error {
 	ctx, cancel := context.WithTimeout(f.Ctx, connection.ControlTimeout)
 	defer cancel()
 	columns, err := sequences.ListColumns(ctx, f.Conn, f.Store.ID)

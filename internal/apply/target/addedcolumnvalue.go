@@ -23,9 +23,9 @@ func CheckColumnType(ctx context.Context, conn *pgx.Conn, source *schema.Table, 
 	return newTableBuilder(narrowed, &d.relation).mapColumns(slices.DeleteFunc(d.columns, isOtherColumn))
 }
 
-// WriteFill queues a statement that gives a column the same value in all rows. It does not update
+// WriteAddedColumnValue queues a statement that gives a column the same value in all rows. It does not update
 // rows that have the value, which is all of them if the subscriber added the column with the same default.
-func (w *Writer) WriteFill(t *Table, index int, value entry.Value) (err error) {
+func (w *Writer) WriteAddedColumnValue(t *Table, index int, value entry.Value) (err error) {
 	column := &t.Columns[index]
 	b := &builder{Table: t, shape: &shape{kinds: Update, isSingleRow: true}}
 	w.inputs = w.inputs[:0]

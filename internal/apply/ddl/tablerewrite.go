@@ -30,9 +30,9 @@ type Pairing struct {
 	KeyState KeyState
 	// KeptColumns lists the unpublished columns.
 	KeptColumns []*Column
-	// ConsentSQL records that the previous rows have the keys of the new ones wherever no value can show that.
-	ConsentSQL string
-	// RequestSQL gives the next rewrite of the subscriber's table the effect of ConsentSQL.
+	// ConfirmationSQL records that the previous rows have the keys of the new ones wherever no value can show that.
+	ConfirmationSQL string
+	// RequestSQL gives the next rewrite of the subscriber's table the effect of ConfirmationSQL.
 	RequestSQL        string
 	keyNumbers        []int16
 	localIndexes      []int // into KeptColumns, for those whose values need a confirmation
@@ -104,7 +104,7 @@ func (t *Table) PlanPairing(change *schema.TableChange, rewrite store.SourceExpr
 	pairing := Pairing{KeyState: t.getKeyState(change, key), KeptColumns: t.ListKeptColumns(change), hasDroppedColumns: len(change.DroppedColumns) > 0}
 	pairing.wasUnlogged = change.Rewrite.WasUnlogged
 	kept := pairing.KeptColumns[0]
-	pairing.ConsentSQL = store.GetExpressionConsentSQL(kept.OwnerOID, rewrite)
+	pairing.ConfirmationSQL = store.GetExpressionConfirmationSQL(kept.OwnerOID, rewrite)
 	pairing.RequestSQL = request.GetRecordSQL(kept.OwnerOID)
 	pairing.isConfirmed = slices.Contains(kept.ConfirmedExpressions, rewrite) || request.IsFulfilled(kept.ConfirmedExpressions)
 	if change.Rewrite.WasUnlogged && key != nil && pairing.KeyState != KeyRewritten {

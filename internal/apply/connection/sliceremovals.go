@@ -15,18 +15,18 @@ func (c *Control) LoadTablePositions(ctx context.Context, sequencer *order.Seque
 	positions, err := c.Store.ListTablePositions(ctx, sequencer.GetState().GetRestartLSN(sequencer.ListAdopted()))
 	c.IsDeparted, c.IsForgotten = map[pg.OID]bool{}, map[pg.OID]bool{}
 	for _, position := range positions {
-		c.IsDeparted[position.OID] = position.DepartureLSN != 0
-		c.LastDepartureLSN = max(c.LastDepartureLSN, position.DepartureLSN)
+		c.IsDeparted[position.OID] = position.SliceRemovalLSN != 0
+		c.LastSliceRemovalLSN = max(c.LastSliceRemovalLSN, position.SliceRemovalLSN)
 	}
 	c.TablePositions, c.MayGetPreparedRows = positions, maps.Clone(c.IsDeparted)
 	return positions, err
 }
 
-// ForgetDeparture records that the subscriber no longer has the rows of a retired table.
-func (c *Control) ForgetDeparture(publisherOID pg.OID) error {
+// ForgetSliceRemoval records that the subscriber no longer has the rows of a retired table.
+func (c *Control) ForgetSliceRemoval(publisherOID pg.OID) error {
 	if !c.MayGetPreparedRows[publisherOID] {
 		return nil
 	}
 	c.IsForgotten[publisherOID] = true
-	return c.Store.RecordDeparture(c.SessionContext, entry.Departure{Table: publisherOID})
+	return c.Store.RecordSliceRemoval(c.SessionContext, entry.SliceRemoval{Table: publisherOID})
 }

@@ -16,10 +16,10 @@ type fillKey struct {
 	column string
 }
 
-// processFill adds a published column. Every partition of a target has its own Fill,
+// processAddedColumnValue adds a published column. Every partition of a target has its own AddedColumnValue,
 // but the applier assigns the value to the whole target, so only the first is passed.
-func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) {
-	fill, err := entry.ParseFill(message)
+func (f *Filter) processAddedColumnValue(dst []byte, message entry.Message) ([]byte, error) {
+	fill, err := entry.ParseAddedColumnValue(message)
 	if err != nil {
 		return dst, err
 	}
@@ -48,7 +48,7 @@ func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) 
 		if isSent && sentValue == string(fill.Value) {
 			return dst, nil
 		}
-		if isSent || isCreated || f.lacksRefilledRows(r.target) {
+		if isSent || isCreated || f.lacksRewrittenRows(r.target) {
 			return f.failChange(dst, r, errSeparateColumn), nil
 		}
 		if f.details.fills == nil {

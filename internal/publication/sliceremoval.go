@@ -14,8 +14,8 @@ import (
 var errMissingLeaf = failure.New(failure.CodeCopyRequired, "it has left the publication, and a prepared transaction has rows of a partition "+
 	"that is not attached to it on the subscriber; a resync continues without them")
 
-// Departure describes a target that has left the slice. The transactions that were prepared before keep their rows of it.
-type Departure struct {
+// SliceRemoval describes a target that has left the slice. The transactions that were prepared before keep their rows of it.
+type SliceRemoval struct {
 	// State is the last one with the target, and is in force at LSN.
 	State *schema.State
 	LSN   pg.LSN
@@ -24,7 +24,7 @@ type Departure struct {
 	// StoredLSN is as in protocol.TablePosition. StoredState is in force there, and is nil if that is unknown or follows the position of a held stream.
 	StoredLSN   pg.LSN
 	StoredState *schema.State
-	// HasLaterRows reports that the output for a held stream can have rows of the target after its departure.
+	// HasLaterRows reports that the output for a held stream can have rows of the target after its slice removal.
 	HasLaterRows bool
 	// These fields are as in protocol.TablePosition.
 	IsParent, HasLayout           bool
@@ -33,8 +33,8 @@ type Departure struct {
 	canceled canceledCopy
 }
 
-// recordHeldDepartures takes the result of listDepartedTables. A transaction that alters the slice follows its own change.
-func (f *Filter) recordHeldDepartures(departures []schema.TableChange) {
+// recordHeldSliceRemovals takes the result of listDepartedTables. A transaction that alters the slice follows its own change.
+func (f *Filter) recordHeldSliceRemovals(sliceRemovals []schema.TableChange) {
 	if f.takePrepareLSN == nil {
 		return
 	}
@@ -44,31 +44,31 @@ func (f *Filter) recordHeldDepartures(departures []schema.TableChange) {
 	}
 	header := f.getHeader()
 	f.stableLSN, f.resentLSN = header.EndLSN, 0
-	addDeparture := func(table *schema.Table) {
+	addSliceRemoval := func(table *schema.Table) {
 		if canceled := f.canceledByOID[table.OID]; !canceled.isAbsent {
-			f.heldDepartures[table.OID] = Departure{State: f.details.previousState, LSN: header.LSN, Name: table.Name, StoredLSN: canceled.storedLSN, canceled: canceled}
+			f.heldSliceRemovals[table.OID] = SliceRemoval{State: f.details.previousState, LSN: header.LSN, Name: table.Name, StoredLSN: canceled.storedLSN, canceled: canceled}
 		}
 	}
-	for _, departure := range departures {
-		if departure.EndsRowDelivery() {
-			addDeparture(departure.Before.Table)
+	for _, sliceRemoval := range sliceRemovals {
+		if sliceRemoval.EndsRowDelivery() {
+			addSliceRemoval(sliceRemoval.Before.Table)
 		}
 	}
 	for oid, root := range f.details.replaced.byOID {
 		if parent := f.slice.parents[oid]; parent != nil && !parent.isPublished {
-			addDeparture(root.Table)
+			addSliceRemoval(root.Table)
 		}
 	}
 }
 
-// GetHeldDepartures returns the departures in the entries that a held stream skips, without the tables that have returned,
+// GetHeldSliceRemovals returns the slice removals in the entries that a held stream skips, without the tables that have returned,
 // and those whose changes an operator has given up.
-func (f *Filter) GetHeldDepartures() map[pg.OID]Departure {
-	departures := maps.Clone(f.heldDepartures)
-	maps.DeleteFunc(departures, func(oid pg.OID, departure Departure) bool {
-		return f.isInCopySlice(oid) || f.isRequested[departure.Name]
+func (f *Filter) GetHeldSliceRemovals() map[pg.OID]SliceRemoval {
+	sliceRemovals := maps.Clone(f.heldSliceRemovals)
+	maps.DeleteFunc(sliceRemovals, func(oid pg.OID, sliceRemoval SliceRemoval) bool {
+		return f.isInCopySlice(oid) || f.isRequested[sliceRemoval.Name]
 	})
-	return departures
+	return sliceRemovals
 }
 
 // restoreDepartedTarget takes a route without a target.
@@ -78,7 +78,7 @@ func (f *Filter) restoreDepartedTarget(r *route) (*route, error) {
 		return r, nil
 	}
 	for _, ancestor := range listAncestors(f.state, relation) {
-		target, departure, err := f.findDepartedTarget(ancestor.Table.OID)
+		target, sliceRemoval, err := f.findDepartedTarget(ancestor.Table.OID)
 		if err != nil {
 			return nil, err
 		}
@@ -86,8 +86,8 @@ func (f *Filter) restoreDepartedTarget(r *route) (*route, error) {
 		isCopied := isSource && f.takePrepareLSN != nil && f.isInCopySlice(r.input.OID)
 		switch {
 		case !isSource, isCopied && !f.needsLeafChanges(target, r.input.OID):
-		case departure.IsParent && !slices.Contains(departure.RetiredLeaves, r.input.OID):
-			if _, isPublished := f.slice.findMember(r.input.OID); !isPublished && !f.isRequested[departure.Name] {
+		case sliceRemoval.IsParent && !slices.Contains(sliceRemoval.RetiredLeaves, r.input.OID):
+			if _, isPublished := f.slice.findMember(r.input.OID); !isPublished && !f.isRequested[sliceRemoval.Name] {
 				r = target.newRoute(source, r.input, false)
 				r.rejectChanges(r.wrapError(errMissingLeaf))
 				return r, nil
@@ -95,7 +95,7 @@ func (f *Filter) restoreDepartedTarget(r *route) (*route, error) {
 		case f.takePrepareLSN == nil || !f.isAwaitingCopy(target):
 			return f.restorePreparedActions(target.newRoute(source, r.input, false), *target.state)
 		default:
-			canceled := departure.canceled
+			canceled := sliceRemoval.canceled
 			if canceled.target != nil {
 				canceled.target = intersectTargets(canceled.target, target)
 			}
@@ -108,21 +108,21 @@ func (f *Filter) restoreDepartedTarget(r *route) (*route, error) {
 }
 
 // findDepartedTarget returns nil unless a target has left the slice since the PREPARE of the open entry.
-func (f *Filter) findDepartedTarget(oid pg.OID) (target *Table, departure Departure, err error) {
-	if departure = f.heldDepartures[oid]; departure.LSN > f.resentLSN {
-		departure.HasLaterRows = true
-		f.heldDepartures[oid] = departure
-	} else if departure, err = f.deliveryHistory.ReadDeparture(f.resentLSN, oid); err != nil || departure.State == nil {
-		return nil, departure, err
+func (f *Filter) findDepartedTarget(oid pg.OID) (target *Table, sliceRemoval SliceRemoval, err error) {
+	if sliceRemoval = f.heldSliceRemovals[oid]; sliceRemoval.LSN > f.resentLSN {
+		sliceRemoval.HasLaterRows = true
+		f.heldSliceRemovals[oid] = sliceRemoval
+	} else if sliceRemoval, err = f.deliveryHistory.ReadSliceRemoval(f.resentLSN, oid); err != nil || sliceRemoval.State == nil {
+		return nil, sliceRemoval, err
 	}
 	f.details.isUsed, f.details.hasOwnRoutes = true, true
 	target, isBuilt := f.departedTargets[oid]
 	if !isBuilt {
-		if target, err = f.buildDepartedTarget(oid, departure); err == nil {
+		if target, err = f.buildDepartedTarget(oid, sliceRemoval); err == nil {
 			f.departedTargets[oid] = target
 		}
 	}
-	return target, departure, err
+	return target, sliceRemoval, err
 }
 
 // findSource accepts a nil target.
@@ -139,16 +139,16 @@ func (t *Table) findSource(oid pg.OID) (Source, bool) {
 
 // buildDepartedTarget returns a target with the name and the types that the subscriber's table has, or nil for a parent.
 // The subscriber alters a type only while a published column uses it.
-func (f *Filter) buildDepartedTarget(oid pg.OID, departure Departure) (*Table, error) {
-	target := newLazySlice(departure.State, f.publications).findTarget(oid)
+func (f *Filter) buildDepartedTarget(oid pg.OID, sliceRemoval SliceRemoval) (*Table, error) {
+	target := newLazySlice(sliceRemoval.State, f.publications).findTarget(oid)
 	if target == nil {
 		return nil, nil
 	}
 	// newRoute builds a descriptor from relation unless its input is Table itself.
-	target.state, target.Table, target.relation = departure.State, new(*target.Table), new(*target.relation)
-	target.relation.Name = departure.Name
-	if departure.StoredState != nil {
-		if stored := resolveRules(departure.StoredState, f.publications, oid); stored != nil && stored.Table.OID == oid {
+	target.state, target.Table, target.relation = sliceRemoval.State, new(*target.Table), new(*target.relation)
+	target.relation.Name = sliceRemoval.Name
+	if sliceRemoval.StoredState != nil {
+		if stored := resolveRules(sliceRemoval.StoredState, f.publications, oid); stored != nil && stored.Table.OID == oid {
 			target = intersectTargets(stored, target)
 		}
 	}
@@ -161,7 +161,7 @@ func (f *Filter) buildDepartedTarget(oid pg.OID, departure Departure) (*Table, e
 		endLSN = f.getHeader().LSN
 	}
 	target.Table.Columns = slices.Clone(target.Table.Columns)
-	err := f.deliveryHistory.VisitTableVersions(oid, departure.LSN, endLSN, func(state *schema.State) { f.followSharedTypes(target.Table, state) })
+	err := f.deliveryHistory.VisitTableVersions(oid, sliceRemoval.LSN, endLSN, func(state *schema.State) { f.followSharedTypes(target.Table, state) })
 	if !f.followSharedTypes(target.Table, present) {
 		target.columnListErr = failure.New(failure.CodeCopyRequired, "it has left the publication, and its types have since changed only in part on the subscriber, "+
 			"so the rows of a prepared transaction do not fit it; a resync continues without them")

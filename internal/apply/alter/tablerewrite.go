@@ -18,12 +18,12 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// refill keeps the values of a table's unpublished columns through a rewrite, saves the rows that only the subscriber has, and hides the rewrite
+// tableRewrite keeps the values of a table's unpublished columns through a rewrite, saves the rows that only the subscriber has, and hides the rewrite
 // from triggers. The previous rows move to one table, and the new ones are collected in another, until the first change of the table that is not such a row.
-type refill struct {
+type tableRewrite struct {
 	condition string // selects the rows to replace
 
-	// startRefill sets these fields.
+	// startTableRewrite sets these fields.
 	previousName, stagedName schema.TableName
 	pairing                  ddl.Pairing // zero if there are no values to keep
 	triggers                 ddl.Suspension
@@ -61,24 +61,24 @@ func (e *ddlRunner) saveSelectedRows(table *ddl.Table, condition string, cause t
 	return e.executeSQL(target.FormatBulkExecution(target.Saver{SubscriptionID: int64(e.Store.ID)}.ListReadStatements(owner, rowsSQL, cause)))
 }
 
-// startRefill removes the rows to replace. It creates no temporary table, which a prepared transaction cannot
+// startTableRewrite removes the rows to replace. It creates no temporary table, which a prepared transaction cannot
 // use; an unlogged one is in no publication either.
-func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTable) error {
+func (e columnEditor) startTableRewrite(change *schema.TableChange, changed *changedTable) error {
 	table, err := e.readTable(change)
 	if err != nil {
 		return err
 	}
-	staged := changed.refill
+	staged := changed.tableRewrite
 	if shouldStage, err := e.shouldStageRewrite(change, table); err != nil {
 		return err
 	} else if !shouldStage {
-		changed.refill = nil
+		changed.tableRewrite = nil
 		if err = e.saveSelectedRows(table, staged.condition, target.SaveDeleted); err != nil {
 			return err
 		}
 		return e.executeWrite(table, "DELETE FROM "+table.GetSQLName()+" WHERE "+staged.condition)
 	}
-	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
+	staged.previousName, staged.stagedName = store.GetTableRewriteTableNames(table.OID)
 	staged.change, staged.previous = change, table
 	if table.HasLocalValues(change) {
 		if err = e.planPairing(staged); err != nil {
@@ -132,7 +132,7 @@ func (e *ddlRunner) shouldStageRewrite(change *schema.TableChange, table *ddl.Ta
 }
 
 // planPairing reads outside the entry's transaction, whose conversions may have replaced the table's files.
-func (e columnEditor) planPairing(staged *refill) error {
+func (e columnEditor) planPairing(staged *tableRewrite) error {
 	return e.outerConnection.RunWithTimeout(func(ctx context.Context) error {
 		rewrite := ddl.IdentifyRewrite(e.messageChanges)
 		ownerOID := staged.previous.ListKeptColumns(staged.change)[0].OwnerOID
@@ -145,7 +145,7 @@ func (e columnEditor) planPairing(staged *refill) error {
 	})
 }
 
-func (r *refill) newAmbiguityError() *failure.Error {
+func (r *tableRewrite) newAmbiguityError() *failure.Error {
 	if !r.isCommitted {
 		return failure.New(failure.CodeCopyRequired, "it was created and rewritten before the subscriber could commit it, "+
 			"and its rows cannot keep the values of the columns that are no longer published").WithTable(r.previous.Name)
@@ -153,14 +153,14 @@ func (r *refill) newAmbiguityError() *failure.Error {
 	if r.pairing.KeyState == ddl.KeyUnlogged || r.pairing.KeyState == ddl.KeyUnknown && r.change.Rewrite.WasUnlogged {
 		return failure.New(failure.CodeSubscriberSchema, "its keys may have changed while it was unlogged, and the published columns cannot show "+
 			"to which rows its subscriber-only values belong; repeat any such key changes on the subscriber; then confirm the rows").
-			WithTable(r.previous.Name).WithRepairSQL(r.pairing.ConsentSQL)
+			WithTable(r.previous.Name).WithRepairSQL(r.pairing.ConfirmationSQL)
 	}
 	return failure.New(failure.CodeSubscriberSchema, "a rewrite or its transaction may have exchanged the keys or converted values of rows that no other published column tells apart, "+
 		"and whose subscriber-only columns differ; if an UPDATE or a USING clause has changed such values, "+manualConversionRemedy+"; then confirm the rows").
-		WithTable(r.previous.Name).WithRepairSQL(r.pairing.ConsentSQL)
+		WithTable(r.previous.Name).WithRepairSQL(r.pairing.ConfirmationSQL)
 }
 
-func (r *refill) newUnpairedError() *failure.Error {
+func (r *tableRewrite) newUnpairedError() *failure.Error {
 	switch r.pairing.KeyState {
 	case ddl.KeyRewritten:
 		return newLostValuesError(r.change, r.previous, "a rewrite has changed its key, or has computed it together with other values")
@@ -191,21 +191,21 @@ func newLostValuesError(change *schema.TableChange, table *ddl.Table, reason str
 		reason, ddl.JoinIdentifiers(names), manualConversionRemedy, remedy).WithTable(table.Name).WithRepairSQL(strings.Join(statements, "; "))
 }
 
-// markColumnsUpdated passes schema.TableChange.UpdatedColumns to the refill of a table, which may be nil.
+// markColumnsUpdated passes schema.TableChange.UpdatedColumns to the table rewrite of a table, which may be nil.
 func (c *changedTable) markColumnsUpdated(numbers []int16) {
-	if c != nil && c.refill != nil {
-		c.refill.hasUpdates = true
-		c.refill.pairing.MarkColumnsUpdated(numbers)
+	if c != nil && c.tableRewrite != nil {
+		c.tableRewrite.hasUpdates = true
+		c.tableRewrite.pairing.MarkColumnsUpdated(numbers)
 	}
 }
 
 // GetRowTable returns the table to which a row change is written.
 func (e *Editor) GetRowTable(kind entry.MessageKind, id schema.TableID) (*target.Table, error) {
 	changed := e.FindChangedTable(id)
-	if changed == nil || changed.refill == nil || kind != entry.MessageInsert {
+	if changed == nil || changed.tableRewrite == nil || kind != entry.MessageInsert {
 		return e.tx.GetTable(id)
 	}
-	staged := changed.refill
+	staged := changed.tableRewrite
 	if staged.lastID == id {
 		return staged.staging, nil
 	}
@@ -242,7 +242,7 @@ func listColumnNames(source *schema.Table) (names []string) {
 	return names
 }
 
-func (e *Editor) createStagingTable(staged *refill, source *schema.Table) (err error) {
+func (e *Editor) createStagingTable(staged *tableRewrite, source *schema.Table) (err error) {
 	ctx := e.tx.GetConnection().SessionContext
 	staged.table, err = target.Load(ctx, e.tx.GetConnection().Store.Conn, source)
 	if err != nil {
@@ -257,13 +257,13 @@ func (e *Editor) createStagingTable(staged *refill, source *schema.Table) (err e
 	return err
 }
 
-// FinishRefill inserts the staged rows of a table, which may be nil.
-func (e *Editor) FinishRefill(changed *changedTable) error {
-	if changed == nil || changed.refill == nil {
+// FinishTableRewrite inserts the staged rows of a table, which may be nil.
+func (e *Editor) FinishTableRewrite(changed *changedTable) error {
+	if changed == nil || changed.tableRewrite == nil {
 		return nil
 	}
-	staged := changed.refill
-	changed.refill = nil
+	staged := changed.tableRewrite
+	changed.tableRewrite = nil
 	unpairedError := staged.newUnpairedError()
 	err := e.tx.RunQueries(func() error {
 		names := staged.previousName.Quote()
@@ -273,7 +273,7 @@ func (e *Editor) FinishRefill(changed *changedTable) error {
 				return err
 			}
 		}
-		if err := newDDLRunner(e, staged.change).installRefill(staged); err != nil {
+		if err := newDDLRunner(e, staged.change).installTableRewrite(staged); err != nil {
 			return err
 		}
 		_, err := e.tx.GetConnection().Store.Conn.Exec(e.tx.GetConnection().SessionContext, "DROP TABLE "+names)
