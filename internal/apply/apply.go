@@ -4,10 +4,10 @@
 // stored position, opens the stream there, and ends at its first error, unless the next relay can replace a
 // failed stream (nextrelay.go).
 //
-// One goroutine runs an order.Sequencer, which has consecutive transactions merged into batches (batch.go).
-// Package schedule orders the batches, PREPAREs and verdicts, and several connections execute its runs
-// (executor.go, worker.go, encoder.go). Whatever does not fit a batch, such as a large transaction, a copy or
-// a schema change, is applied alone on one connection (direct.go).
+// One goroutine runs an order.Sequencer, which has consecutive transactions merged into batches.
+// Package schedule orders the batches, PREPAREs and verdicts, and package batch executes its runs on several
+// connections. Package direct applies whatever does not fit a batch, such as a large transaction, a copy or
+// a schema change, on one connection.
 //
 // A failed batch proves nothing, because merging can invent a conflict. The next session replays its
 // transactions one row at a time, and only an error there stops the subscription.

@@ -4,7 +4,7 @@
 #   the applier has started. VARIANT=reuse renames a column and adds one with the former name. CONTROL=1 omits the restore.
 # Effect: the applier repeats the exchange without a stop or a copy, so all rows have exchanged values, and `wait` succeeds.
 #   The variant stops, and its repair SQL leaves the renamed column NULL.
-# Cause: recordColumns (internal/apply/unrecordedcolumns.go) matches columns by name, and RenameColumns then trusts those records instead of copying.
+# Cause: recordColumns (internal/apply/alter/unrecordedcolumns.go) matches columns by name, and RenameColumns then trusts those records instead of copying.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE location (id int PRIMARY KEY, latitude int, longitude int)"

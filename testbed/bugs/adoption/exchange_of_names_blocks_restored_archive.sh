@@ -3,7 +3,7 @@
 # Trigger: a subscriber of a publication with publish = 'insert, update' is dumped and restored. After its applier has started, only the publisher
 #   exchanges two column names. VARIANT=updated first replicates an UPDATE. CONTROL=1 omits the restore.
 # Effect: the subscription is blocked.
-# Cause: recordColumns (internal/apply/unrecordedcolumns.go) marks the columns as matched by name, so an exchange needs a copy,
+# Cause: recordColumns (internal/apply/alter/unrecordedcolumns.go) marks the columns as matched by name, so an exchange needs a copy,
 #   which this publication does not permit automatically.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -3,7 +3,7 @@
 # Trigger: after `adopt`, and before the table's next row change, the table is dropped and created again on the subscriber; the publisher then
 #   inserts a row. VARIANT=column replaces a column instead, and VARIANT=restore does that after a dump and restore. CONTROL=1 updates one row first.
 # Effect: the subscription is `streaming` and `wait` succeeds, although all earlier rows or values are missing.
-# Cause: IsTableReplaced (internal/apply/store/tables.go) and checkColumnNumbers (internal/apply/columns.go) need rows of pgfanout.replicated_columns,
+# Cause: IsTableReplaced (internal/apply/store/tables.go) and checkColumnNumbers (internal/apply/direct/columns.go) need rows of pgfanout.replicated_columns,
 #   which `adopt` does not write and a restore invalidates. The INSERT claims the empty table, which ends the stop of check_table_files.
 . "$(dirname "$0")/../lib.sh"
 start_servers

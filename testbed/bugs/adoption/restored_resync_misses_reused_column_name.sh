@@ -4,7 +4,7 @@
 #   VARIANT=renamed gives that name to an existing column instead. CONTROL=1 omits the restore.
 #   With VARIANT=old_dump, release 0.4.0 runs until the dump.
 # Effect: a view of the subscriber permanently reads another column than the publisher's same view, and `wait` and `verify` succeed.
-# Cause: requireNoRestoredRename (internal/apply/occupiednames.go) suspects only the columns whose names are no longer published, and
+# Cause: requireNoRestoredRename (internal/apply/alter/occupiednames.go) suspects only the columns whose names are no longer published, and
 #   checkRestoredOrder (internal/apply/missedrenames.go) only a permutation of names.
 . "$(dirname "$0")/../lib.sh"
 start_servers

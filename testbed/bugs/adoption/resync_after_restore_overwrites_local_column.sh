@@ -4,7 +4,7 @@
 #   publisher has renamed a column, and has added one with the name of a subscriber-only column. CONTROL=1 first applies one UPDATE.
 #   VARIANT=rename restores too, and omits the new column.
 # Effect: the copy silently overwrites the subscriber-only values, and a view of the renamed column returns stale values from then on.
-# Cause: requireNoOverwrittenColumn (internal/apply/retirement.go) and the renames of a resync need valid rows of pgfanout.replicated_columns.
+# Cause: requireNoOverwrittenColumn (internal/apply/alter/retirement.go) and the renames of a resync need valid rows of pgfanout.replicated_columns.
 #   Those have attnums but no names, so a restore invalidates them.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -4,7 +4,7 @@
 # Expected: `status` or the log names the process that does not exit. Actual: "the applier is connecting" and no log line for 30 s, then
 #   "timeout: context already done: context deadline exceeded", although the subscriber answers every query.
 # Cause: Fence (internal/apply/store/fence.go:74) polls pg_try_advisory_lock until controlTimeout, and its error names nothing. It never waits for
-#   a lock, so stallWatcher (internal/apply/stall.go) finds no cause either.
+#   a lock, so stallWatcher (internal/apply/locks/stall.go) finds no cause either.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"

@@ -6,7 +6,7 @@
 # Actual: their transactions run as READ COMMITTED instead of SERIALIZABLE, without statement_timeout, and with row_security = off,
 #   which makes each query under a policy fail. That lasts until the pooler closes the backend.
 # Cause: internal/base/sqlconn/settings.go (buildSettingsScript) sets about 30 parameters for the session before
-#   internal/apply/pool.go:45 (requireSessionPooling) tests the mode, and nothing resets them.
+#   internal/apply/connection/pool.go (requireSessionPooling) tests the mode, and nothing resets them.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 POOLER_PORT=$((BASE_PORT + 4)) POOL_MODE=transaction; is_control && POOL_MODE=session

@@ -3,7 +3,7 @@
 # Trigger: the applier restarts during a copy that pauses the stream, here for a narrower row filter. CONTROL=1 leaves the applier running.
 # Expected: PgfanoutSubscriptionLagging fires, because the subscriber's readers get no commit of any table meanwhile.
 # Actual: pgfanout_apply_last_entry_age_seconds stays 0, so no alert is even pending, however long the pause is; /readyz is 200.
-# Cause: statusTracker.total.Time (internal/apply/status.go) is set only by a batch of this process, and internal/apply/metrics.go exports an unknown age as 0.
+# Cause: statusTracker.total.Time (internal/apply/status/status.go) is set only by a batch of this process, and internal/apply/status/metrics.go exports an unknown age as 0.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int, region int, PRIMARY KEY (id, region))" "CREATE TABLE payments (id int PRIMARY KEY)"

@@ -3,7 +3,7 @@
 # Trigger: Promote a subscriber's standby that pgfanout cannot reach, while the old primary runs. Commit a row, and run pgfanout promote.
 # Expected: it refuses while a host of the dsn is unreachable.
 # Actual: it promotes the former primary without a warning and drops the slot, so the current primary never gets the row.
-# Cause: internal/apply/failover.go:76 requires an answer of every host only while no relay answers.
+# Cause: internal/apply/failover/failover.go requires an answer of every host only while no relay answers.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"

@@ -4,7 +4,7 @@
 #   CONTROL=1 inserts another key.
 # Expected: a conflict without repair SQL, or one whose repair SQL resumes the subscription.
 # Actual: the repair SQL empties the kept partition into the default one, where the same key conflicts again. The kept rows can then no longer be detached.
-# Cause: addRangeRemedy (apply/removedranges.go) takes any integrity violation in a removed partition for one of a constraint that only it has.
+# Cause: addRangeRemedy (apply/direct/removedranges.go) takes any integrity violation in a removed partition for one of a constraint that only it has.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF event FOR VALUES FROM (0) TO (10);

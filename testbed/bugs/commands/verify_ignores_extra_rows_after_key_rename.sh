@@ -4,7 +4,7 @@
 #   in another partition, which the publisher then truncates. CONTROL=1 omits the rename.
 # Expected: verify exits with 7, and the TRUNCATE applies.
 # Actual: verify exits with 0 and calls the row kept; the TRUNCATE blocks the subscription. 0.3.0 does the same.
-# Cause: widenRetention in internal/apply/removal.go replaces the condition by true instead of following the rename.
+# Cause: widenRetention in internal/apply/alter/removal.go replaces the condition by true instead of following the rename.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE TABLE event (day int, id int, PRIMARY KEY (day, id)) PARTITION BY LIST (day)" \

@@ -3,7 +3,7 @@
 # Trigger: Promote a subscriber's standby while the old primary runs; both are reachable. Commit a row, and run wait.
 # Expected: wait exits with 0 only once the promoted server has the row.
 # Actual: for up to 3 s it exits with 0 for rows that only the former primary has.
-# Cause: internal/apply/failover.go:142 compares the hosts on a timer, and not in the check that a wait requests.
+# Cause: internal/apply/failover/failover.go compares the hosts on a timer, and not in the check that a wait requests.
 # VARIANT=slow_recovery locks the positions on the promoted server for 4 s. The applier had completed the comparison of the hosts
 #   by then, but still reported the position of the former primary.
 . "$(dirname "$0")/../lib.sh"

@@ -4,7 +4,7 @@
 #   returns and leaves again. CONTROL=1 lets the copy finish in between.
 # Expected: the subscriber has the row in its former or its new version.
 # Actual: its table is silently empty.
-# Cause (inferred): after claimUnconvertedColumns (internal/apply/missedcolumns.go), the conversion empties the table, and relies on the canceled copy.
+# Cause (inferred): after claimUnconvertedColumns (internal/apply/alter/missedcolumns.go), the conversion empties the table, and relies on the canceled copy.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, created_at int)"

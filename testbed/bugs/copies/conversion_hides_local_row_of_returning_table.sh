@@ -5,7 +5,7 @@
 #   commits while the conversion waits for its lock. CONTROL=1 omits the conversion.
 # Expected: the subscription stops with foreign_rows, or the row stays.
 # Actual: the copy silently deletes the row.
-# Cause (inferred): after the rewrite by followMissedColumns (internal/apply/missedcolumns.go), the table counts as unwritten and is retired anew.
+# Cause (inferred): after the rewrite by followMissedColumns (internal/apply/alter/missedcolumns.go), the table counts as unwritten and is retired anew.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 if [ "${VARIANT:-}" = concurrent ]; then

@@ -4,7 +4,7 @@
 #   writes the staging table. VARIANT=pause stops its backend instead. CONTROL=1 omits the commits, so the applier finds the silence.
 # Effect: the subscription stays `copying` without an error or further rows, and `status` exits with 0. The table stays empty and the
 #   slot's restart_lsn stands still until TCP gives up after about 15 minutes, or with a stopped backend forever.
-# Cause: monitor.checkStall (internal/apply/monitor.go) and stallWatcher.watchProgress (internal/apply/stall.go) look at the responses and the
+# Cause: monitor.checkStall (internal/apply/monitor/monitor.go) and stallWatcher.watchProgress (internal/apply/locks/stall.go) look at the responses and the
 #   position of the whole session, which the stream keeps advancing. Only the monitor's connection has a TCP_USER_TIMEOUT.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -3,7 +3,7 @@
 # Trigger: during a long copy of an entering table, the network drops the packets of the connections that apply the stream.
 #   VARIANT=pause stops their backends instead. CONTROL=1 omits the copy, so the applier finds the silence.
 # Effect: no commit of any table arrives for as long as the copy lasts. The state is `copying` without an error, and `status` exits with 0.
-# Cause: checkStall (internal/apply/silence.go) adds the backends whose COPY advances to workingPIDs, and takes any of those as work
+# Cause: checkStall (internal/apply/monitor/silence.go) adds the backends whose COPY advances to workingPIDs, and takes any of those as work
 #   of the stream.
 . "$(dirname "$0")/../lib.sh"
 start_servers

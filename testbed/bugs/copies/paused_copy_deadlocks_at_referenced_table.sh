@@ -4,7 +4,7 @@
 #   DETACH and ATTACH. A later transaction updates the referenced table, which has a CHECK constraint. CONTROL=1 omits the foreign key.
 # Expected: the root is copied, and the UPDATE commits with that copy.
 # Actual: blocked permanently with repeated_error "canceling statement due to user request", without a cause or a remedy.
-# Cause: ATTACH PARTITION merges the foreign key, which takes ACCESS EXCLUSIVE on the referenced table. internal/apply/tables.go (loadModel)
+# Cause: ATTACH PARTITION merges the foreign key, which takes ACCESS EXCLUSIVE on the referenced table. internal/apply/tablecache/tables.go (loadModel)
 #   reads that table's definition on the control connection, which waits for the copy's own transaction.
 . "$(dirname "$0")/../lib.sh"
 start_servers

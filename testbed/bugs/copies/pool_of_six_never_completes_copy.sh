@@ -4,8 +4,8 @@
 #   client. CONTROL=1 uses a pool of 20. PGBOUNCER names the binary if it is not in PATH.
 # Expected: the copy completes.
 # Actual: every attempt ends with the failure connection_pool, whose remedy is a pool of 6.
-# Cause: internal/apply/connect.go:42 adapts to an exhausted pool by the number of writers only, so the staging connections
-#   (internal/apply/staging.go:66, :136), each with the spare one of pool.go:67, exhaust the pool again at each attempt.
+# Cause: internal/apply/connection/connect.go adapts to an exhausted pool by the number of writers only, so the staging connections
+#   (internal/apply/direct/staging.go, :136), each with the spare one of pool.go:67, exhaust the pool again at each attempt.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE docks (id int PRIMARY KEY, reserved_count int)"

@@ -3,7 +3,7 @@
 # Trigger: `resync` skips an exchange of two column names. VARIANT=restore first dumps and restores the subscriber.
 #   VARIANT=none uses schema_changes = "none" for the resync. CONTROL=1 applies the exchange before the resync.
 # Effect: the table's rows are correct, but the subscriber's view silently reads the other column. `wait` succeeds.
-# Cause: reconcileTables (internal/apply/reconcile.go) looks for missed renames only in tables that the copy could not map by name,
+# Cause: reconcileTables (internal/apply/alter/reconcile.go) looks for missed renames only in tables that the copy could not map by name,
 #   and all published names exist after an exchange. A restore also invalidates the rows of pgfanout.replicated_columns.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -4,8 +4,8 @@
 #   table and creates it again instead. The other variants add the column by ALTER TABLE, after the publisher's dump and restore (restore), a
 #   switch from a root to its leaves (leaves), or the replacement of the key column (key). CONTROL=1 only adds the column, which stops the copy.
 # Effect: the copy silently overwrites the subscriber-only values with the publisher's. After a swap, the stream keeps them in the former table.
-# Cause: requireNoOverwrittenColumn in internal/apply/retirement.go returns early if the key is not recorded under the table's present OID, and
-#   saveReusedTables in internal/apply/binding.go saves only tables that were retired before the resync.
+# Cause: requireNoOverwrittenColumn in internal/apply/alter/retirement.go returns early if the key is not recorded under the table's present OID, and
+#   saveReusedTables in internal/apply/alter/binding.go saves only tables that were retired before the resync.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 table_sql="CREATE TABLE parcel (id int PRIMARY KEY, weight int)"

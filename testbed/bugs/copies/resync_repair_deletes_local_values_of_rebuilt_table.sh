@@ -5,7 +5,7 @@
 #   VARIANT=unprivileged has the default schema_changes, and an applier that owns the tables but cannot create one. CONTROL=1 keeps the OID.
 # Effect: the resync stops, and its repair SQL deletes all rows. The subscriber-only column is then NULL, and ON DELETE CASCADE has emptied a local table,
 #   whose rows are saved nowhere. `wait` and `verify` succeed.
-# Cause: retireReplacedTables (internal/apply/binding.go) passes the table to saveRetiredRows, whose ScriptSQL ends with a DELETE that the applier's
+# Cause: retireReplacedTables (internal/apply/alter/binding.go) passes the table to saveRetiredRows, whose ScriptSQL ends with a DELETE that the applier's
 #   own statement lacks, and that fires foreign keys in the operator's session.
 . "$(dirname "$0")/../lib.sh"
 is_current_or_repairable() { repair_sql=null; wait_for_subscriber 1 || { repair_sql=$(get_status_field failure.repair_sql); [ "$repair_sql" != null ]; }; }

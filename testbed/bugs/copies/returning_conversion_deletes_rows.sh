@@ -3,7 +3,7 @@
 # Trigger: an operator's table leaves the publication, a column changes from int to bool, and the table returns. It is removed again before its copy.
 #   CONTROL=1 converts no column.
 # Effect: the table is empty from its return until its copy. Without that copy, it silently loses all rows.
-# Cause: claimUnconvertedColumns (internal/apply/missedcolumns.go) records the column as created by the applier, whose conversion empties the table.
+# Cause: claimUnconvertedColumns (internal/apply/alter/missedcolumns.go) records the column as created by the applier, whose conversion empties the table.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, flag int)" "CREATE TABLE other (id int PRIMARY KEY)"

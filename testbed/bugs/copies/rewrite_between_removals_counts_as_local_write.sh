@@ -3,7 +3,7 @@
 # Trigger: in one backlog a retired table returns, is rewritten by ALTER COLUMN TYPE, leaves and returns again. CONTROL=1 omits the rewrite.
 # Expected: the table is copied.
 # Actual: the subscription is blocked with "it has rows that were written on the subscriber". The printed resync works.
-# Cause: renewRetirements (internal/apply/retirement.go) missed the row versions of the applier's own conversion.
+# Cause: renewRetirements (internal/apply/alter/retirement.go) missed the row versions of the applier's own conversion.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE TABLE item (id int PRIMARY KEY, amount int); CREATE TABLE other (id int PRIMARY KEY)" \

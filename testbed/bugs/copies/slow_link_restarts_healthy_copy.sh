@@ -4,7 +4,7 @@
 #   in 10 s. With VARIANT=busy another table receives commits, and only some runs fail. CONTROL=1 uses one connection.
 # Expected: the copy continues.
 # Actual: the applier reports "silent for 10s" and ends its session, and the copy starts again from its first row.
-# Cause: checkStall in internal/apply/silence.go counts only a returning Write as the progress of a staging writer. A blocked Write returns
+# Cause: checkStall in internal/apply/monitor/silence.go counts only a returning Write as the progress of a staging writer. A blocked Write returns
 #   when a third of the socket's buffer, of up to 4 MiB, is free, while the backend consumes rows all the time.
 . "$(dirname "$0")/../lib.sh"
 PROXY_PORT=$((BASE_PORT + 4))

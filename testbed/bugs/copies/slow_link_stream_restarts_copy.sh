@@ -4,7 +4,7 @@
 #   The stream's connection shares the link with the 16 of the copy. CONTROL=1 uses one connection for the copy.
 # Expected: the UPDATE arrives, and the copy continues.
 # Actual: the applier reports "silent for 10s" and ends its session, and the copy starts again from its first row.
-# Cause: checkStall (internal/apply/silence.go) no longer counts a copy's progress for the stream. Socket buffers hide the progress of the stream's
+# Cause: checkStall (internal/apply/monitor/silence.go) no longer counts a copy's progress for the stream. Socket buffers hide the progress of the stream's
 #   own write, and only COPY has a count of received bytes. The timeout returns to 10 s at each new position.
 . "$(dirname "$0")/../lib.sh"
 PROXY_PORT=$((BASE_PORT + 4))

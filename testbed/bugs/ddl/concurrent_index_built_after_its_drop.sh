@@ -4,7 +4,7 @@
 #   inserts a duplicate value. CONTROL=1 creates the index without CONCURRENTLY.
 # Expected: the subscriber has no such index, and the row is applied.
 # Actual: the index is built after its DROP was applied, and stays. The valid row is a duplicate key conflict.
-# Cause: internal/apply/schemastatements.go:110 queues a CONCURRENTLY statement for internal/apply/concurrent.go, and later schema changes
+# Cause: internal/apply/alter/schemastatements.go queues a CONCURRENTLY statement for internal/apply/monitor/concurrent.go, and later schema changes
 #   read only the catalog, not that queue.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -5,7 +5,7 @@
 #   VARIANT=column drops the referencing column, table drops its table, and type converts the column to bigint.
 # Expected: the subscriber follows.
 # Actual: blocked permanently with repeated_error "canceling statement due to user request", without a cause or a remedy.
-# Cause: dropping or rebuilding a foreign key takes ACCESS EXCLUSIVE on the referenced table. internal/apply/tables.go reads a definition
+# Cause: dropping or rebuilding a foreign key takes ACCESS EXCLUSIVE on the referenced table. internal/apply/tablecache/tables.go reads a definition
 #   on the entry's writer only if the entry has altered that table itself, so the control connection waits in pg_get_expr for the writer.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -4,7 +4,7 @@
 #   VARIANT=foreign_key: an unpublished table references the dropped one. CONTROL=1 omits the dependent object on the subscriber.
 # Expected: the subscription continues, or stops with repair SQL that resumes it.
 # Actual: the repair SQL is the refused DROP TABLE itself, which fails with the same error, so the subscription stays blocked.
-# Cause: DropTables (internal/apply/ddl/table.go) sets no Subject, so explainRefusal (internal/apply/dependents.go) reads no dependents.
+# Cause: DropTables (internal/apply/ddl/table.go) sets no Subject, so explainRefusal (internal/apply/alter/dependents.go) reads no dependents.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)" "CREATE TABLE coupons (id int PRIMARY KEY)"

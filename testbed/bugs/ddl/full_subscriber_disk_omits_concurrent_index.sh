@@ -4,7 +4,7 @@
 #   The control does not fill the volume.
 # Expected: the index is built once there is space, or `status` reports the cause.
 # Actual: the statement is discarded with a log line. An invalid index remains and enforces nothing, and `status` and `wait` exit with 0.
-# Cause: internal/apply/concurrent.go:54 takes every SQLSTATE outside classes 08 and 57 for a permanent rejection, also 53100 (disk_full).
+# Cause: internal/apply/monitor/concurrent.go takes every SQLSTATE outside classes 08 and 57 for a permanent rejection, also 53100 (disk_full).
 . "$(dirname "$0")/../lib.sh"
 create_volume subscriber 400M
 start_servers

@@ -2,7 +2,7 @@
 # Promise: D4 (the repair SQL resumes, and local objects keep their meaning).
 # Trigger: a `resync` skips the rename of a label, and the publisher later reverts that rename. CONTROL=1 omits the `resync`.
 # Effect: the subscription stops, and the repair SQL renames the label that the view uses. The view is then permanently empty; `wait` and `verify` succeed.
-# Cause: requireNoFormerLabelReaders (internal/apply/occupiednames.go) assumes that a view uses the former label and not the occupant.
+# Cause: requireNoFormerLabelReaders (internal/apply/alter/occupiednames.go) assumes that a view uses the former label and not the occupant.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TYPE state AS ENUM ('new', 'paid')" "CREATE TABLE invoice (id int PRIMARY KEY, state state)" "CREATE VIEW unpaid AS SELECT id FROM invoice WHERE state = 'new'"

@@ -3,7 +3,7 @@
 # Trigger: the operator adds a label on the subscriber, and the publisher renames another one to it, which a SQL function compares with.
 #   VARIANT=generated has a generated column instead. CONTROL=1 adds no label.
 # Effect: the subscription streams, and the function or column silently returns false.
-# Cause: requireNoFormerLabelReaders (internal/apply/occupiednames.go) selects only pg_rewrite and pg_policy.
+# Cause: requireNoFormerLabelReaders (internal/apply/alter/occupiednames.go) selects only pg_rewrite and pg_policy.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TYPE state AS ENUM ('new', 'paid')" "CREATE TABLE invoice (id int PRIMARY KEY, state state)"

@@ -4,7 +4,7 @@
 #   CONTROL=1 awaits each statement.
 # Expected: the subscription continues.
 # Actual: it is blocked with "left the publication while it awaited a copy" until the printed resync --table.
-# Cause: reuseTable (internal/apply/tablenames.go) keeps the table with the grant, and relies on a copy that the removal cancels.
+# Cause: reuseTable (internal/apply/alter/tablenames.go) keeps the table with the grant, and relies on a copy that the removal cancels.
 . "$(dirname "$0")/../lib.sh"
 STATEMENTS=("CREATE TABLE item_new (LIKE item INCLUDING ALL); INSERT INTO item_new TABLE item"
   "ALTER TABLE item RENAME TO item_old; ALTER TABLE item_new RENAME TO item; ALTER PUBLICATION p ADD TABLE item"

@@ -4,7 +4,7 @@
 #   CONTROL=1 leaves it running.
 # Expected: the command fails, or reports the default that the applier's host lacks.
 # Actual: it compares the other host, and exits with 0.
-# Cause: PinPrimary (internal/apply/failover.go) restricts the later connections only by their timeline's number.
+# Cause: PinPrimary (internal/apply/failover/failover.go) restricts the later connections only by their timeline's number.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY DEFAULT 1)"; set_up_publisher "CREATE PUBLICATION p FOR TABLE t"

@@ -2,7 +2,7 @@
 # Promise: R4, R7; docs/sizing.md: "The relay may be distant".
 # Trigger: the subscription's dsn has two hosts, and the applier's TLS link to the relay has a round trip of 400 ms. CONTROL=1 lists only the primary.
 # Expected: the subscription streams. Actual: it stays `disconnected` with "no relay has named the subscriber's primary".
-# Cause: sendPrimaryRequest (internal/apply/failover.go) allowed 1 s for a new connection, its TLS handshake and the request: three round trips.
+# Cause: sendPrimaryRequest (internal/apply/failover/failover.go) allowed 1 s for a new connection, its TLS handshake and the request: three round trips.
 . "$(dirname "$0")/../lib.sh"
 # start_delay_proxy LISTEN_PORT TARGET_PORT ROUND_TRIP_MS
 start_delay_proxy() { python3 - "$@" >>proxy.log 2>&1 <<'PYTHON' &

@@ -5,7 +5,7 @@
 # Expected: the subscription is streaming, and status exits with 0.
 # Actual: it applies the new primary's commits, but shows `conflict` with the erased LSN and the advice to skip it, and status exits with 5, until the
 #   new timeline passes that LSN.
-# Cause: internal/apply/status.go:177 clears a stop only when the position exceeds its LSN. Neither a rewind nor an entry of another timeline clears it.
+# Cause: internal/apply/status/status.go clears a stop only when the position exceeds its LSN. Neither a rewind nor an entry of another timeline clears it.
 . "$(dirname "$0")/../lib.sh"
 start_servers autovacuum=off
 query_both "CREATE TABLE t (id int PRIMARY KEY)"

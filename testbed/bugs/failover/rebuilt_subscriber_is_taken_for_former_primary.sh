@@ -6,7 +6,7 @@
 #   VARIANT=demoted restarts host 2 with its own data as a standby of host 1, which must stay refused as a former primary.
 # Expected: the applier continues on host 1, which it has written last. Actual: the applier, resync and the other commands refuse host 1 as a
 #   former primary, and call the running standby an unreachable primary. The remedy ends that only while the standby is not listed.
-# Cause: with one host in dsn, checkConnection (internal/apply/failover.go:42) sends no PrimaryRequest, so the relays keep host 2 and its timeline.
+# Cause: with one host in dsn, checkConnection (internal/apply/failover/failover.go) sends no PrimaryRequest, so the relays keep host 2 and its timeline.
 #   IsSupersededBy (internal/protocol/primary.go) uses that record again once its address is listed, even if that host answers as a standby.
 . "$(dirname "$0")/../lib.sh"
 start_servers

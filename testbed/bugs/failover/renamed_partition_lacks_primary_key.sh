@@ -4,7 +4,7 @@
 #   With VARIANT=reuse a partition without a key takes its former name. CONTROL=1 lets the copy finish in between.
 # Expected: the subscriber's partition has its primary key.
 # Actual: it has none, and wait exits with 0.
-# Cause: changedTable.members (internal/apply/constraints.go) keeps the table name of the attachment, so AddKeys finds no table.
+# Cause: changedTable.members (internal/apply/alter/constraints.go) keeps the table name of the attachment, so AddKeys finds no table.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int NOT NULL, note text) PARTITION BY RANGE (id)" "CREATE TABLE low PARTITION OF event (PRIMARY KEY (id)) FOR VALUES FROM (0) TO (10)"

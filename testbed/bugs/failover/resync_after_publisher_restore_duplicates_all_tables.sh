@@ -3,7 +3,7 @@
 # Trigger: the publisher's database is restored from a dump in the same cluster, and one of its tables is partitioned and published by its leaves,
 #   which is the default. CONTROL=1 makes that table a plain one.
 # Effect: the resync silently saves every table with rows as NAME_retired_1, which doubles the subscriber's database.
-# Cause: the Copy entry has recorded the new OID of the partitioned parent before retireReplacedTables (internal/apply/binding.go),
+# Cause: the Copy entry has recorded the new OID of the partitioned parent before retireReplacedTables (internal/apply/alter/binding.go),
 #   so hasKeptOID is true, and the publisher does not count as restored.
 . "$(dirname "$0")/../lib.sh"
 start_servers

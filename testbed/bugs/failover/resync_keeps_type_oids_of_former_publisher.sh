@@ -5,7 +5,7 @@
 # Expected: the subscriber has the publisher's values, or stops.
 # Actual: the applier exchanges the names of the subscriber's two types, and renames the label of the wrong one. Every such row of
 #   an unrelated table changes its value, and `wait` exits with 0. ADD VALUE causes a false conflict instead.
-# Cause: internal/apply/maintenance.go:122 (ClearState) keeps the former publisher's OIDs in pgfanout.owned_objects, and
+# Cause: internal/apply/admin/maintenance.go (ClearState) keeps the former publisher's OIDs in pgfanout.owned_objects, and
 #   internal/apply/ddl/binding.go:79 prefers a recorded OID to the name.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -4,7 +4,7 @@
 #   primary key, and the partition is attached again. CONTROL=1 omits the CHECK.
 # Expected: the subscriber has the publisher's rows.
 # Actual: it is blocked with "multiple primary keys", and the repair SQL fails.
-# Cause: detachRestrictiveMember (apply/emptiedmembers.go) detaches the emptied partition, which so keeps the former key.
+# Cause: detachRestrictiveMember (apply/alter/emptiedmembers.go) detaches the emptied partition, which so keeps the former key.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 BOUND="FOR VALUES FROM (0) TO (10)" KEY_CHANGE="ADD PRIMARY KEY (id, version)"

@@ -4,7 +4,7 @@
 #   runs throughout. CONTROL=1 restarts the applier after that. VARIANT=workaround restarts it after the `resync`.
 # Expected: the applier continues on host 1, at the latest after `resync`. Actual: it calls the running standby an unreachable primary.
 #   `resync` accepts host 1 and exits with 0, but the applier still refuses it, and `status` says that the applier has not reported.
-# Cause: checkConnection (internal/apply/failover.go:51) neither asks the relays nor calls isStandbyOf if subscriberTimeline.latest supersedes the
+# Cause: checkConnection (internal/apply/failover/failover.go) neither asks the relays nor calls isStandbyOf if subscriberTimeline.latest supersedes the
 #   host. getSlotStatus (internal/relay/status.go) ignores the applier's reports, which still have the generation from before the `resync`.
 . "$(dirname "$0")/../lib.sh"
 start_servers

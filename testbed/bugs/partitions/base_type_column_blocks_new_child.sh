@@ -4,7 +4,7 @@
 #   attached to it. VARIANT=inherits creates an inheritance child instead. CONTROL=1 gives the domain no function.
 # Expected: the parent has the child's row, as under 0.3.0.
 # Actual: blocked at each such child: "it cannot be attached: their column types differ".
-# Cause: needsBaseType (apply/typeowner.go) gives the parent's column the base type, but a new table gets the domain.
+# Cause: needsBaseType (apply/alter/typeowner.go) gives the parent's column the base type, but a new table gets the domain.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app; CREATE TABLE account (id int PRIMARY KEY);

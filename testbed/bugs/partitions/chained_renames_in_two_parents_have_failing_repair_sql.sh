@@ -4,7 +4,7 @@
 #   between NO INHERIT and INHERIT. CONTROL=1 makes only the first rename. VARIANT=workaround runs the publisher's statements on the subscriber.
 # Expected: the subscriber follows. Actual: it is blocked with SQLSTATE 42P16, and its repair SQL fails in the same way.
 # Cause: RenameColumns (internal/apply/ddl/column.go) uses the temporary name pgfanout_renamed_N for a column whose new name is in use.
-#   IsMadeBy does not find such a rename in the publisher's changes, so adaptRename (internal/apply/inheritedcolumns.go) does not repeat it.
+#   IsMadeBy does not find such a rename in the publisher's changes, so adaptRename (internal/apply/alter/inheritedcolumns.go) does not repeat it.
 . "$(dirname "$0")/../lib.sh"
 export PGOPTIONS="-c client_min_messages=warning"
 start_servers

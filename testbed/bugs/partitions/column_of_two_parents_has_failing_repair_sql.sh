@@ -5,7 +5,7 @@
 #   CONTROL=1 gives the child one parent.
 # Effect: the subscription is blocked with SQLSTATE 42P16, and its repair SQL fails in the same way or does not resume it.
 # Cause: PostgreSQL refuses to rename or convert a column that a child also inherits from another parent. adaptToInheritance in
-#   internal/apply/inheritedcolumns.go repeats only a rename in the other parents, so VARIANT=type is open.
+#   internal/apply/alter/inheritedcolumns.go repeats only a rename in the other parents, so VARIANT=type is open.
 . "$(dirname "$0")/../lib.sh"
 export PGOPTIONS="-c client_min_messages=warning"
 parents="parcel, priced"; is_control && parents=parcel

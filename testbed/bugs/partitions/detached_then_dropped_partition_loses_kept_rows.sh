@@ -4,7 +4,7 @@
 #   CONTROL=1 drops it directly.
 # Expected: the subscriber's root keeps the rows, as it does in the control and with publish_via_partition_root.
 # Actual: the kept partition is dropped silently.
-# Cause: the drop under "all" (internal/apply/tablenames.go) spares a kept partition only if hasRemainingParent finds its parent in the
+# Cause: the drop under "all" (internal/apply/alter/tablenames.go) spares a kept partition only if hasRemainingParent finds its parent in the
 #   same transaction's changes, and the DROP of a detached table changes no parent.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -5,7 +5,7 @@
 #   VARIANT=additive uses the default setting, and adds the column again. CONTROL=1 creates the child with INHERITS.
 # Expected: the subscriber follows, and its parent still shows the child's rows.
 # Actual: blocked without repair SQL. The remedy is "NO INHERIT as on the publisher", where the child still inherits.
-# Cause: internal/apply/hierarchy.go (requireWholeHierarchy) takes the child as affected, although DROP COLUMN does not reach a local column.
+# Cause: internal/apply/alter/hierarchy.go (requireWholeHierarchy) takes the child as affected, although DROP COLUMN does not reach a local column.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 CHILD_SQL="CREATE TABLE logs_1 (LIKE logs INCLUDING ALL); ALTER TABLE logs_1 INHERIT logs"

@@ -5,7 +5,7 @@
 #   VARIANT=unique_index: the dropped partition is a leaf with a unique index of its own, on both servers. CONTROL=1 drops a plain leaf.
 # Expected: the row arrives.
 # Actual: conflict, 'no partition of relation "events_7" found for row' or a duplicate key, without repair SQL.
-# Cause: the emptied partition stays attached with its bounds and constraints (removeRows in internal/apply/removal.go, retireMember),
+# Cause: the emptied partition stays attached with its bounds and constraints (removeRows in internal/apply/alter/removal.go, retireMember),
 #   although the default partition has taken its range.
 . "$(dirname "$0")/../lib.sh"
 start_servers

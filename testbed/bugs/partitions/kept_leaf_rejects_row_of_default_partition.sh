@@ -4,7 +4,7 @@
 #   and a late row of its range goes to the default partition. CONTROL=1 inserts a row of another range.
 # Expected: the row arrives, or the subscription stops with repair SQL that resumes it.
 # Actual: conflict, "violates partition constraint", without repair SQL; the message does not name the kept partition.
-# Cause: the kept partition stays attached (detachFormerPartition in internal/apply/parents.go), so the subscriber's default partition excludes its range.
+# Cause: the kept partition stays attached (detachFormerPartition in internal/apply/alter/parents.go), so the subscriber's default partition excludes its range.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE events (year int, id int, PRIMARY KEY (year, id)) PARTITION BY LIST (year)" \

@@ -4,7 +4,7 @@
 # lists one other leaf instead of the root. VARIANT=default then adds the default partition. CONTROL=1 drops no partition.
 # Expected: the subscription continues, and the subscriber's root keeps that row, since no published partition needs its range.
 # Actual: it stops at "rows that may be the subscriber's own", and the repair SQL removes the replicated row from the root.
-# Cause: detachRemovedMembers (apply/emptiedmembers.go) detaches beside a default partition that is not published, and
+# Cause: detachRemovedMembers (apply/alter/emptiedmembers.go) detaches beside a default partition that is not published, and
 # requireCopiedMembers then expects rows that no copy has.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -3,7 +3,7 @@
 # Trigger: Add a partition to a table whose key is an array of a domain, whose CHECK function names a table without its schema. CONTROL=1 qualifies that name.
 # Expected: the partition and its row arrive.
 # Actual: blocked with 'relation "region" does not exist'.
-# Cause: confineAttachment in internal/apply/partitionowner.go tests only the key's own typtype, and misses a domain inside another type.
+# Cause: confineAttachment in internal/apply/alter/partitionowner.go tests only the key's own typtype, and misses a domain inside another type.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 table_name=region; is_control && table_name=public.region

@@ -4,7 +4,7 @@
 #   partition and creates it again. The operator runs the repair SQL, a DETACH PARTITION. CONTROL=1 uses two transactions.
 # Expected: the kept rows remain in the detached table.
 # Actual: the applier drops that table.
-# Cause: hasRemainingParent (internal/apply/tablenames.go) uses the subscriber's ancestors of the table, which the repair SQL has removed.
+# Cause: hasRemainingParent (internal/apply/alter/tablenames.go) uses the subscriber's ancestors of the table, which the repair SQL has removed.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE events (day int, id int, PRIMARY KEY (day, id)) PARTITION BY LIST (day)" \

@@ -3,7 +3,7 @@
 # Trigger: a partition is removed below a published root. A late row of its range goes to the default partition, and a foreign key of both
 # servers references it. Then publish_via_partition_root is turned off. CONTROL=1 omits the referencing row.
 # Actual: blocked with "violates partition constraint", without repair SQL or a mention of the partition or the foreign key.
-# Cause: the foreign key defers the detach of detachRemovedMember (apply/emptiedmembers.go) until after the copy's rows, which need its range.
+# Cause: the foreign key defers the detach of detachRemovedMember (apply/alter/emptiedmembers.go) until after the copy's rows, which need its range.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE day_1 PARTITION OF event FOR VALUES FROM (10) TO (20);

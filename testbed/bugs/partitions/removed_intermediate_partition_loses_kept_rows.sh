@@ -5,7 +5,7 @@
 #   CONTROL=1 makes the removed partition a leaf.
 # Expected: the subscriber's root keeps the rows.
 # Actual: they silently leave the root.
-# Cause: detachFormerPartition (internal/apply/parents.go) looks for the guard of the removed table itself, and only its leaves have one.
+# Cause: detachFormerPartition (internal/apply/alter/parents.go) looks for the guard of the removed table itself, and only its leaves have one.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 SUBPARTITION_SQL="PARTITION BY LIST (id); CREATE TABLE events_2023_default PARTITION OF events_2023 DEFAULT"

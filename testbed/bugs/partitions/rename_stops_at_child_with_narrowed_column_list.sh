@@ -3,7 +3,7 @@
 # Trigger: an inheritance child gets a column list that omits a column which it has published. The parent then renames that column.
 # CONTROL=1 has the list from the start.
 # Actual: blocked with "run DETACH PARTITION or NO INHERIT as on the publisher", although the publisher's child still inherits.
-# Cause: HasColumnRecord in listAffectedTables (apply/hierarchy.go) is also true for a column that has left the column list.
+# Cause: HasColumnRecord in listAffectedTables (apply/alter/hierarchy.go) is also true for a column that has left the column list.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE city (id int PRIMARY KEY, name text); CREATE TABLE capital (PRIMARY KEY (id)) INHERITS (city)"

@@ -4,7 +4,7 @@
 #   CONTROL=1 lets the copy finish in between. VARIANT=swap gives the former name to another column.
 # Expected: the copy completes.
 # Actual: it stops with `column "id" of relation "high" does not exist`, and the repair SQL fails with the same error.
-# Cause: changedTable.members (apply/constraints.go) keeps the column names of the attachment until the end of the entry.
+# Cause: changedTable.members (apply/alter/constraints.go) keeps the column names of the attachment until the end of the entry.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int NOT NULL, note text) PARTITION BY RANGE (id)" "CREATE TABLE low PARTITION OF event (PRIMARY KEY (id)) FOR VALUES FROM (0) TO (10)"

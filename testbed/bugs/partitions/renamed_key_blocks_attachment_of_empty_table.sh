@@ -4,7 +4,7 @@
 #   With VARIANT=column the table has a row and another column is renamed. CONTROL=1 attaches it in a later transaction.
 # Expected: the subscriber's root has the publisher's columns, and the subscription continues.
 # Actual: the subscription is blocked with "multiple primary keys". In the variant, the root silently gets a second column under the former name, which no change updates.
-# Cause: the table leaves the slice with its former column names, and attachMember (internal/apply/members.go) aligns it with the root by name.
+# Cause: the table leaves the slice with its former column names, and attachMember (internal/apply/alter/members.go) aligns it with the root by name.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 column=id

@@ -5,7 +5,7 @@
 # Expected: the copy completes, and the detached table keeps its key.
 # Actual: the copy stops with `column "number" named in key does not exist`, as does the repair SQL.
 #   In VARIANT=reuse the detached table gets a UNIQUE constraint that the publisher lacks, so a valid row is a conflict.
-# Cause: renameMemberColumns (internal/apply/constraints.go) also renames the columns of a member that has left the root.
+# Cause: renameMemberColumns (internal/apply/alter/constraints.go) also renames the columns of a member that has left the root.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int NOT NULL, note text) PARTITION BY RANGE (id)" "CREATE TABLE low PARTITION OF event (PRIMARY KEY (id)) FOR VALUES FROM (0) TO (10)"

@@ -6,7 +6,7 @@
 # Expected: the copy completes, and the partition has the publisher's key.
 # Actual: the copy stops with `column "id" of relation "high" does not exist`, as does the repair SQL.
 #   In VARIANT=swap the partition gets its key on the other column, so a valid row is a conflict.
-# Cause: renameMemberColumns (internal/apply/constraints.go) takes every table in changedTables for one that has left the root, also after its return.
+# Cause: renameMemberColumns (internal/apply/alter/constraints.go) takes every table in changedTables for one that has left the root, also after its return.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int NOT NULL, note text) PARTITION BY RANGE (id)" "CREATE TABLE low PARTITION OF event (PRIMARY KEY (id)) FOR VALUES FROM (0) TO (10)"

@@ -3,7 +3,7 @@
 # Trigger: one transaction renames a partition, and turns publish_via_partition_root off. CONTROL=1 uses two transactions.
 # Expected: the subscriber's partition gets the new name, and the subscription continues.
 # Actual: the subscription is blocked, because the range of the new name overlaps that of the former. The repair SQL resumes it.
-# Cause: the leaf enters the slice under its new name, and the subscriber's partition is not renamed; runAttachment (internal/apply/attach.go) then finds the overlap.
+# Cause: the leaf enters the slice under its new name, and the subscriber's partition is not renamed; runAttachment (internal/apply/alter/attach.go) then finds the overlap.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE former PARTITION OF event FOR VALUES IN (1)"

@@ -4,7 +4,7 @@
 #   receives the partitions under their own names, is resynced. CONTROL=1 omits the label.
 # Expected: the copy completes, as it does after either change alone, or stops with repair SQL that resumes it.
 # Actual: it stays blocked, claims that only one partition's columns changed, and advises a DETACH PARTITION that the publisher never ran.
-# Cause: requireWholeHierarchy in internal/apply/hierarchy.go takes the siblings of the converted partition as unchanged, although the copy has them too.
+# Cause: requireWholeHierarchy in internal/apply/alter/hierarchy.go takes the siblings of the converted partition as unchanged, although the copy has them too.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE TYPE stage AS ENUM ('new', 'sent'); CREATE TABLE t (id int PRIMARY KEY, amount int, stage stage) PARTITION BY LIST (id);

@@ -3,7 +3,7 @@
 # Trigger: a parent has a foreign key on both servers. A resync skips the first transaction of a DETACH CONCURRENTLY. After FINALIZE
 # and DROP TABLE, the referenced table is truncated. CONTROL=1 omits the resync.
 # Actual: blocked with "cannot truncate a table referenced in a foreign key constraint", without repair SQL.
-# Cause: a copy has no FormerPartitions, so isLeavingSlice is false in tryDetach (apply/detach.go), and the partition keeps the inherited key.
+# Cause: a copy has no FormerPartitions, so isLeavingSlice is false in tryDetach (apply/alter/detach.go), and the partition keeps the inherited key.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE day_1 PARTITION OF event FOR VALUES FROM (10) TO (20);

@@ -6,7 +6,7 @@
 # Expected: the copy replaces the rows.
 # Actual: blocked: "table public.event: its name belongs to an object of the subscriber's own", with repair SQL that renames the parent.
 #   After that SQL the subscriber has no table event.
-# Cause: claimParent (apply/parents.go) runs before the partitions are claimed, and findClaimRefusal ignores isHandedOver for a parent with rows.
+# Cause: claimParent (apply/alter/parents.go) runs before the partitions are claimed, and findClaimRefusal ignores isHandedOver for a parent with rows.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1, 2)"

@@ -3,7 +3,7 @@
 # Trigger: a parent drops a column that its inheritance child keeps. In the range that a resync skips, the child drops it too, and the parent
 #   adds a column of that name. CONTROL=1 lets the child keep its column.
 # Effect: the resync is blocked with SQLSTATE 42701, and its repair SQL fails in the same way.
-# Cause: listRetiredColumnReceivers (internal/apply/inheritedcolumns.go) lets the child keep the name, and the child's change then adds that name.
+# Cause: listRetiredColumnReceivers (internal/apply/alter/inheritedcolumns.go) lets the child keep the name, and the child's change then adds that name.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE item (id int PRIMARY KEY, note text)" "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (item)"

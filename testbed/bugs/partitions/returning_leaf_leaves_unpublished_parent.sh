@@ -3,8 +3,8 @@
 # Trigger: a publication names the leaves but not their parent, which the subscriber has too. A leaf is removed from the publication
 # and added again. VARIANT=root: the published parent is removed, and its leaves are added. CONTROL=1 adds the parent instead.
 # Actual: the applier detaches the leaf permanently, so the subscriber's parent lacks its rows; status is streaming and verify exits with 0.
-# Cause: detachFormerPartitions (apply/parents.go) detaches a retired leaf that returns without adding it to detachedNames,
-# so completeTree (apply/attach.go) considers its attachment to an unpublished parent optional.
+# Cause: detachFormerPartitions (apply/alter/parents.go) detaches a retired leaf that returns without adding it to detachedNames,
+# so completeTree (apply/alter/attach.go) considers its attachment to an unpublished parent optional.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE day_1 PARTITION OF event FOR VALUES FROM (10) TO (20);

@@ -5,7 +5,7 @@
 #   CONTROL=1 omits the CHECK.
 # Expected: the subscriber's root and its view of the partition have the publisher's rows.
 # Actual: the root silently gets the former name as a second column, and the view reads NULL from that. verify exits with 0.
-# Cause: detachRestrictiveMember (apply/emptiedmembers.go) detaches the emptied partition, which so misses the rename.
+# Cause: detachRestrictiveMember (apply/alter/emptiedmembers.go) detaches the emptied partition, which so misses the rename.
 #   The attachment matches its columns by name, and takes the former one for a subscriber-only column.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -4,7 +4,7 @@
 #   VARIANT=reattached: it lists both, and the publisher detaches the sibling and attaches it again. CONTROL=1 lists the root again.
 # Expected: the subscriber's root has the rows of both partitions.
 # Actual: the sibling stays detached, while wait and verify exit with 0.
-# Cause: completeTree (apply/attach.go) gives an unpublished parent only the tables that the same entry has detached, or that the applier has created.
+# Cause: completeTree (apply/alter/attach.go) gives an unpublished parent only the tables that the same entry has detached, or that the applier has created.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE day_1 PARTITION OF event FOR VALUES FROM (10) TO (20);

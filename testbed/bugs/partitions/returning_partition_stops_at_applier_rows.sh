@@ -6,7 +6,7 @@
 # Expected: the table is copied.
 # Actual: blocked at "rows that were written on the subscriber while it was outside the slice", although only the applier has written them.
 # Cause: the retirement of a member is not renewed when the applier's DDL rewrites it. In the variant, requireUnwrittenMembers
-#   (apply/departedmembers.go) also counts the rows that the applier has routed to a retired member.
+#   (apply/alter/departedmembers.go) also counts the rows that the applier has routed to a retired member.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE item (id int); CREATE TABLE event (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id); CREATE TABLE other PARTITION OF event DEFAULT;

@@ -4,7 +4,7 @@
 #   subscriber inserts a row into the root, and the root is published again. VARIANT=direct lists a direct partition, and CONTROL=1 an unrelated table.
 # Expected: the subscription stops, and the row remains.
 # Actual: the automatic copy deletes the row.
-# Cause: retireTables (apply/tablenames.go) does not retire a table above an unpublished parent, even if the subscriber's table has
+# Cause: retireTables (apply/alter/tablenames.go) does not retire a table above an unpublished parent, even if the subscriber's table has
 #   no table of the slice below it. No change retires an unpublished parent either.
 . "$(dirname "$0")/../lib.sh"
 start_servers

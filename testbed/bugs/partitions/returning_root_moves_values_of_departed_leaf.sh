@@ -6,7 +6,7 @@
 # Expected: the subscription stops, or each row keeps its subscriber-only value.
 # Actual: the rows silently exchange those values.
 # Cause: a root above a published leaf is not retired (retireTables) or is claimed again (claimAncestors), so getPairingCheckSQL
-#   has no check for it. requireUnwrittenMembers (apply/departedmembers.go) omits its own check of such columns if root.IsReplicated.
+#   has no check for it. requireUnwrittenMembers (apply/alter/departedmembers.go) omits its own check of such columns if root.IsReplicated.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY, name text) PARTITION BY RANGE (id);

@@ -4,7 +4,7 @@
 #   drops a column of the parent, and publishes the parent again. CONTROL=1 makes the same changes inside the slice.
 # Expected: the detached table keeps the column, as on the publisher.
 # Actual: it silently loses the column and its values.
-# Cause: selectUnsharedColumns (internal/apply/missedcolumns.go) ignores retired siblings, and the drop precedes their detachment.
+# Cause: selectUnsharedColumns (internal/apply/alter/missedcolumns.go) ignores retired siblings, and the drop precedes their detachment.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY, note text) PARTITION BY RANGE (id)" "CREATE TABLE low PARTITION OF event FOR VALUES FROM (0) TO (10)" \

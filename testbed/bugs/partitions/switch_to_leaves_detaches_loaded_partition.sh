@@ -3,7 +3,7 @@
 # Trigger: a partition is dropped below a published root that has a default partition, and the subscriber loads its own rows into the
 # emptied one. Then publish_via_partition_root is turned off. CONTROL=1 leaves it on.
 # Actual: the partition is silently detached, so those rows leave the root, although the publisher has no row in its range.
-# Cause: detachRemovedMember (apply/emptiedmembers.go) checks for subscriber-only columns, but not for the subscriber's rows.
+# Cause: detachRemovedMember (apply/alter/emptiedmembers.go) checks for subscriber-only columns, but not for the subscriber's rows.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE day_1 PARTITION OF event FOR VALUES FROM (10) TO (20);

@@ -4,7 +4,7 @@
 #   and attached again, and the option is turned off. CONTROL=1 omits the DETACH and ATTACH.
 # Expected: the subscription continues with the publisher's rows.
 # Actual: it is blocked with "it has rows that were written on the subscriber", although only the applier has written there.
-# Cause (inferred): detachRestrictiveMember (apply/emptiedmembers.go) detaches the emptied subtree. After its attachment, the
+# Cause (inferred): detachRestrictiveMember (apply/alter/emptiedmembers.go) detaches the emptied subtree. After its attachment, the
 #   applier's own rows in the retired leaf count as local writes.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -5,7 +5,7 @@
 # Expected: the subscriber's root and its view have the publisher's rows, or the subscription stops with repair SQL that works.
 # Actual: the intermediate parent and its leaf are renamed to NAME_retired_N and stay attached. The leaf is created again outside
 #   the tree, so the root returns stale rows while wait and verify exit with 0.
-# Cause: no change describes the ancestors of an unpublished parent, so isMemberOfOtherTable (apply/tablenames.go) takes its tree for another one.
+# Cause: no change describes the ancestors of an unpublished parent, so isMemberOfOtherTable (apply/alter/tablenames.go) takes its tree for another one.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);

@@ -5,7 +5,7 @@
 #   CONTROL=1 keeps the key's type.
 # Expected: the former table is retired, and the new one receives the rows.
 # Actual: the subscription is blocked with `cannot alter column "id" because it is part of the partition key`, and has no repair SQL.
-# Cause: acquireName (internal/apply/tablenames.go) reuses the retired table, because CanSucceed and HasKeyOf do not compare the types of the partition key.
+# Cause: acquireName (internal/apply/alter/tablenames.go) reuses the retired table, because CanSucceed and HasKeyOf do not compare the types of the partition key.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 variant=${VARIANT:-} key_type=bigint

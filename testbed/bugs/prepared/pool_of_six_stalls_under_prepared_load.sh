@@ -4,7 +4,7 @@
 #   CONTROL=1 uses a pool of 7.
 # Expected: the applier streams with fewer connections.
 # Actual: every 6 s its session ends as blocked with connection_pool, whose remedy is a pool of 6.
-# Cause: minWriterCount (internal/apply/pool.go), the other connections of a session and the spare one of connectWithinPool need 7.
+# Cause: minWriterCount (internal/apply/connection/pool.go), the other connections of a session and the spare one of connectWithinPool need 7.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE payment (id uuid PRIMARY KEY DEFAULT gen_random_uuid())"; query_publisher "CREATE PUBLICATION p FOR TABLE payment"

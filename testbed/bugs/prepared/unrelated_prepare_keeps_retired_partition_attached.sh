@@ -5,7 +5,7 @@
 #   With VARIANT=related the transaction writes the root.
 # Expected: the row arrives.
 # Actual: a conflict, "violates partition constraint"; its repair SQL works.
-# Cause: mayGetRowsThroughRoot (internal/apply/tablepositions.go) holds for any transaction in doubt, and nothing detaches after the verdict.
+# Cause: mayGetRowsThroughRoot (internal/apply/alter/tablepositions.go) holds for any transaction in doubt, and nothing detaches after the verdict.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id)" "CREATE TABLE low PARTITION OF event FOR VALUES FROM (0) TO (10)" \

@@ -3,7 +3,7 @@
 # Trigger: the subscriber's only grant on a table is a column grant. The publisher drops the table and creates it again. CONTROL=1 uses a table grant.
 # Expected: the role can still read the table.
 # Actual: the table is renamed, and the new one has no grant.
-# Cause: the usage query in internal/apply/tablenames.go reads relacl, but not attacl.
+# Cause: the usage query in internal/apply/alter/tablenames.go reads relacl, but not attacl.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_publisher "CREATE TABLE item (id int PRIMARY KEY, amount int)" "CREATE PUBLICATION p FOR ALL TABLES" || fail_setup "schema"

@@ -4,7 +4,7 @@
 #   and the operator runs the repair SQL, which leaves the view to the applier. With CONTROL=1 a cast succeeds, so the repair SQL creates it.
 # Expected: the view still ignores case, as with 0.3.0.
 # Actual: it compares as text, and shows the hidden row.
-# Cause: the applier runs the statements of pgfanout.dropped_objects with the strict search_path (internal/apply/dependents.go);
+# Cause: the applier runs the statements of pgfanout.dropped_objects with the strict search_path (internal/apply/alter/dependents.go);
 #   only restoreSuspended sets AddsCode.
 . "$(dirname "$0")/../lib.sh"
 start_servers

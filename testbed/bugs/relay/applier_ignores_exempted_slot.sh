@@ -5,7 +5,7 @@
 #   upgrade, and the operator lists that slot in ignored_logical_slots as advised. CONTROL=1 also restarts the applier.
 # Expected: the subscription resumes, or status says that the applier needs a restart.
 # Actual: check finds no error any more, but the subscription stays blocked with the same advice.
-# Cause: CheckDownstreamSlots (apply/downstream.go) uses the IgnoredLogicalSlots that the applier read at its start.
+# Cause: CheckDownstreamSlots (apply/admin/downstream.go) uses the IgnoredLogicalSlots that the applier read at its start.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE parcel (id int PRIMARY KEY)"

@@ -5,7 +5,7 @@
 # Expected: the applier continues on relay1. Actual: the copy fails, but the applier stays on the stalled relay2, also after a restart,
 #   until relay1 marks its slot as lost.
 # Cause: findLeadingRelay (internal/apply/relaywatch.go:49) compares no relays while a copy is pending. The error of stageTables
-#   (internal/apply/staging.go:157) ends the session without setting hasRelayFailed, so every attempt uses the same relay.
+#   (internal/apply/direct/staging.go) ends the session without setting hasRelayFailed, so every attempt uses the same relay.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (value text)" "CREATE TABLE added (id int PRIMARY KEY, note text)"

@@ -2,7 +2,7 @@
 # Promise: A3: sequences follow about each second.
 # Trigger: the relay does not answer for about 2 s. CONTROL=1 omits that pause.
 # Effect: rows arrive again at once and `wait` succeeds, but the sequences silently stand still for up to a minute.
-# Cause: follower.followPublisher (internal/apply/follower.go) sleeps for 20 times the duration of its last round, and that
+# Cause: follower.followPublisher (internal/apply/monitor/metadatapoller.go) sleeps for 20 times the duration of its last round, and that
 #   includes the time for which a request only awaited the relay.
 . "$(dirname "$0")/../lib.sh"
 start_servers

@@ -5,7 +5,7 @@
 # Actual: only `status` says so. /readyz is 200, both metrics are "streaming" and pgfanout_slot_lag_bytes stays constant, for as
 #   long as the outage lasts, so neither PgfanoutSubscriptionDisconnected nor PgfanoutSubscriptionLagging can fire.
 # Cause: internal/cli/status/merge.go:111 derives the state from the stalled relay in the command only;
-#   internal/relay/status.go:90 and internal/apply/report.go:32 do not.
+#   internal/relay/status.go:90 and internal/apply/status/report.go do not.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY)"

@@ -4,7 +4,7 @@
 #   CONTROL=1 keeps both relays running.
 # Expected: blocked with the code slot_definition. Actual: status shows disconnected, with the connection error of the relay that is down.
 # Cause: every refusal switches the relay (internal/apply/session.go:58, 182), and reports go only to the current relay
-#   (internal/apply/relayclient.go:62). The report of the stop is thus sent to the relay that is down, and that of the connection error to the live one.
+#   (internal/apply/status/relayclient.go). The report of the stop is thus sent to the relay that is down, and that of the connection error to the live one.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t" "CREATE PUBLICATION q FOR TABLE t"

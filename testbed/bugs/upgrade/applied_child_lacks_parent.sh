@@ -6,7 +6,7 @@
 # Expected: a query of the subscriber's parent returns the rows of those children, if necessary after the repair SQL.
 #   A table that the subscriber's owner has created stays independent.
 # Actual: the children stay without their parent, and `wait` succeeds.
-# Cause: addInheritance (internal/apply/inheritance.go) requires a record that 0.2.0 did not write, and only the first upgrade reports the links.
+# Cause: addInheritance (internal/apply/alter/inheritance.go) requires a record that 0.2.0 did not write, and only the first upgrade reports the links.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 query_both "CREATE TABLE orders (id int PRIMARY KEY, note text)" "CREATE TABLE audit (id int PRIMARY KEY)" "CREATE TABLE audit_1 (id int PRIMARY KEY)"

@@ -2,7 +2,7 @@
 # Promise: U1 (data of earlier releases continues), D7 (inheritance follows), I1.
 # Trigger: release 0.3.0 creates an inheritance child from a backlog of 0.2.0, replicates a later change, and is then upgraded. CONTROL=1 upgrades from 0.2.0 directly.
 # Effect: a query of the subscriber's parent silently lacks the child's rows, and `wait` succeeds.
-# Cause: the baseline of an upgrade omits a child that 0.3.0 has recorded as created (internal/apply/inheritance.go), because that record
+# Cause: the baseline of an upgrade omits a child that 0.3.0 has recorded as created (internal/apply/alter/inheritance.go), because that record
 #   equals the record of a child that an operator has separated.
 . "$(dirname "$0")/../lib.sh"
 upgrade_release() { kill "$RELAY_PID"; wait "$RELAY_PID"; PGFANOUT=$1; "$PGFANOUT" relay relay1 >>relay.log 2>&1 & RELAY_PID=$!; start_applier; }

@@ -5,7 +5,7 @@
 # Expected: the copy completes, and the current subscriber-only values stay.
 # Actual: it is blocked ("the subscriber's public.item_backup has received its rows so far"). The repair SQL renames the live table and gives its
 #   name to the backup, so that item has outdated subscriber-only values.
-# Cause: 0.3.0 left the backup bound to the publisher's OID. internal/apply/binding.go (requireUnusedTable) accepts another table only during a
+# Cause: 0.3.0 left the backup bound to the publisher's OID. internal/apply/alter/binding.go (requireUnusedTable) accepts another table only during a
 #   requested copy (isHandedOver), even if that table is already bound to the same OID.
 . "$(dirname "$0")/../lib.sh"
 CURRENT_BINARY=$PGFANOUT

@@ -4,7 +4,7 @@
 #   rewrites the table. CONTROL=1 uses the current release throughout.
 # Expected: the kept rows remain, or the subscription stops.
 # Actual: they are deleted, and the state is streaming.
-# Cause: only widenRetention in internal/apply/removal.go corrects a condition, at the rename. Nothing corrects those that 0.3.0 left outdated.
+# Cause: only widenRetention in internal/apply/alter/removal.go corrects a condition, at the rename. Nothing corrects those that 0.3.0 left outdated.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE TYPE region AS ENUM ('north', 'south')" \

@@ -1,5 +1,5 @@
 -- DDL finds types by their names, and casts when it is parsed. A type is untrusted if its owner lacks the applier's privileges: that role can
--- give the name to a domain, or create a cast, at any time. These functions precede DDL that runs as the applier's role; see apply/ddlowner.go.
+-- give the name to a domain, or create a cast, at any time. These functions precede DDL that runs as the applier's role; see apply/alter/ddlowner.go.
 
 -- Fails with insufficient_privilege if is_optional, and otherwise stops the subscription.
 CREATE OR REPLACE FUNCTION pgfanout.refuse_untrusted_type(table_oid oid, type_oid regtype, is_optional boolean) RETURNS void LANGUAGE plpgsql
