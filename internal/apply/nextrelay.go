@@ -32,7 +32,7 @@ func (a *applier) isNextRelayAhead(ctx context.Context) bool {
 	defer cancel()
 	status, err := client.GetStatus(ctx)
 	applied, _ := a.statusTracker.GetApplied()
-	return err == nil && status.Relay.Epoch >= a.statusTracker.GetFollowedEpoch().Epoch && status.Relay.FloorLSN <= applied.Lsn && applied.Lsn < status.Relay.EndLSN
+	return err == nil && status.Relay.Epoch >= a.statusTracker.GetFollowedEpoch().Epoch && status.Relay.FloorLSN <= applied.LSN && applied.LSN < status.Relay.EndLSN
 }
 
 func (a *applier) connectRelay() error {

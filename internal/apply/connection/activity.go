@@ -27,7 +27,7 @@ type Activity struct {
 
 // StagingActivity has the counts of activity for one writer of a copy. The other writers do not wait for it, so theirs would hide its silence.
 type StagingActivity struct {
-	Pid           int64
+	PID           int64
 	AwaitCount    atomic.Int64
 	ResponseCount atomic.Int64
 	Silence       SilenceCounter // for the monitor alone

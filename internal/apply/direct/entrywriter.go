@@ -118,7 +118,7 @@ func (w *entryWriter) RequireCopy(required entry.CopyRequired) error {
 	if w.header.Kind == entry.Copy {
 		pending.Mode = entry.CopyModeExclude
 	} else if pending.IsPaused() && slices.ContainsFunc(w.sequencer.GetSettings().CopyTables, func(other entry.PendingCopy) bool { return other.IsCancelable }) {
-		return &sessionerror.PrecedingEntry{Lsn: w.header.LSN}
+		return &sessionerror.PrecedingEntry{LSN: w.header.LSN}
 	}
 	w.logger.Info("a table must be copied", "table", sessionerror.ToUTF8(w.info.Encoding, required.Table.String()), "reason", sessionerror.ToUTF8(w.info.Encoding, required.Reason))
 	w.sequencer.AddPendingCopy(pending)

@@ -59,7 +59,7 @@ func (s *StagingLoader) OpenWriter() (*target.Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	own := &connection.StagingActivity{Pid: int64(pid)}
+	own := &connection.StagingActivity{PID: int64(pid)}
 	s.Activity.StagingWriters.Store(writer, own)
 	writer.Conn.OnProgress = func() { own.ResponseCount.Add(1) }
 	return writer, nil

@@ -30,7 +30,7 @@ func (e *TimeoutError) Error() string { return e.cause.Error() }
 
 // ToStop returns the error to report until the position advances.
 func (e *TimeoutError) ToStop() *sessionerror.Stop {
-	return &sessionerror.Stop{State: protocol.StateBlocked, Lsn: e.lsn, IsAtEntry: true, Text: e.Error(), Cause: e.cause}
+	return &sessionerror.Stop{State: protocol.StateBlocked, LSN: e.lsn, IsAtEntry: true, Text: e.Error(), Cause: e.cause}
 }
 
 // TimeoutPolicy limits the time for which queries queue behind DDL or TRUNCATE that waits for another

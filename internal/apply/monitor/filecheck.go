@@ -76,7 +76,7 @@ type fileFindings struct {
 // HandleSessionError returns a restart in place of the failure of a copy that only the checker has required.
 func (c *FileChecker) HandleSessionError(err error) error {
 	if preceding, isPreceding := errors.AsType[*sessionerror.PrecedingEntry](err); isPreceding {
-		c.precedingLSN, c.NextCheckTime = preceding.Lsn, time.Time{}
+		c.precedingLSN, c.NextCheckTime = preceding.LSN, time.Time{}
 		return err
 	}
 	settings := c.StatusTracker.GetSettings()

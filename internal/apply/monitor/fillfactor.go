@@ -25,7 +25,7 @@ const (
 // can multiply the size of the live rows, so it is done only to a table whose updates have already doubled it
 // (journal/decisions/hot-rows-without-pruning.md).
 type FillfactorAdjuster struct {
-	Id          store.ID
+	ID          store.ID
 	logger      *slog.Logger
 	samples     map[pg.OID]*updateSample
 	restoreTime time.Time // zero once all fillfactors are restored
@@ -64,7 +64,7 @@ func (s *updateSample) shouldBeLowered(current store.UpdateCounts) bool {
 }
 
 func NewFillfactorAdjuster(id store.ID, logger *slog.Logger) *FillfactorAdjuster {
-	return &FillfactorAdjuster{Id: id, logger: logger, samples: map[pg.OID]*updateSample{}, restoreTime: time.Now().Add(fillfactorRestoreDelay)}
+	return &FillfactorAdjuster{ID: id, logger: logger, samples: map[pg.OID]*updateSample{}, restoreTime: time.Now().Add(fillfactorRestoreDelay)}
 }
 
 // cancelRestoreDelay makes the next adjustTables without IsPruningBlocked restore all fillfactors.
@@ -80,14 +80,14 @@ func (a *FillfactorAdjuster) adjustTables(ctx context.Context, conn *pgx.Conn, i
 		if a.restoreTime.IsZero() || now.Before(a.restoreTime) {
 			return nil
 		}
-		err := a.logStatements(a.Id.RestoreFillfactors(ctx, conn, 0))
+		err := a.logStatements(a.ID.RestoreFillfactors(ctx, conn, 0))
 		if err == nil {
 			a.restoreTime = time.Time{}
 		}
 		return err
 	}
 	a.restoreTime = now.Add(fillfactorRestoreDelay)
-	tables, err := a.Id.ListUpdateCounts(ctx, conn)
+	tables, err := a.ID.ListUpdateCounts(ctx, conn)
 	for _, counts := range tables {
 		if a.samples[counts.OID] == nil {
 			a.samples[counts.OID] = &updateSample{start: counts}
@@ -95,9 +95,9 @@ func (a *FillfactorAdjuster) adjustTables(ctx context.Context, conn *pgx.Conn, i
 		switch shouldLower := a.samples[counts.OID].shouldBeLowered(counts); {
 		case err != nil || shouldLower == counts.IsLowered:
 		case shouldLower:
-			err = a.logStatements(a.Id.LowerFillfactor(ctx, conn, counts.OID))
+			err = a.logStatements(a.ID.LowerFillfactor(ctx, conn, counts.OID))
 		default:
-			err = a.logStatements(a.Id.RestoreFillfactors(ctx, conn, counts.OID))
+			err = a.logStatements(a.ID.RestoreFillfactors(ctx, conn, counts.OID))
 		}
 	}
 	return err

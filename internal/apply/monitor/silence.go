@@ -27,7 +27,7 @@ func (m *Monitor) checkStall(ctx context.Context) error {
 	for _, stored := range m.Activity.StagingWriters.Range {
 		writer := stored.(*connection.StagingActivity)
 		awaitCount := writer.AwaitCount.Load()
-		isStaging[writer.Pid] = true
+		isStaging[writer.PID] = true
 		streamAwaitCount -= awaitCount
 		if writer.Silence.ObserveCounts(writer.ResponseCount.Load(), awaitCount) {
 			waiting = append(waiting, writer)
@@ -49,7 +49,7 @@ func (m *Monitor) checkStall(ctx context.Context) error {
 	}
 	m.copiedSizes = copiedSizes
 	for _, writer := range waiting {
-		if err := writer.Silence.RecordCheck(slices.Contains(workingPIDs, writer.Pid), &m.Restarts.stagingSilenceCount); err != nil {
+		if err := writer.Silence.RecordCheck(slices.Contains(workingPIDs, writer.PID), &m.Restarts.stagingSilenceCount); err != nil {
 			return err
 		}
 	}

@@ -34,7 +34,7 @@ var (
 // Stop stops the subscription until its cause is removed.
 type Stop struct {
 	State protocol.State
-	Lsn   pg.LSN // of the transaction that cannot be applied, or 0
+	LSN   pg.LSN // of the transaction that cannot be applied, or 0
 	// EntryTime and IsPrepare describe the entry at lsn.
 	EntryTime pg.Timestamp
 	IsPrepare bool
@@ -149,7 +149,7 @@ func NewStop(header *entry.Header, subject string, cause error) *Stop {
 		text += fmt.Sprintf(" with GID %q", header.GID)
 	}
 	return &Stop{
-		State: Classify(cause), Lsn: header.LSN, EntryTime: header.Time, IsPrepare: header.Kind == entry.Prepare, IsAtEntry: true,
+		State: Classify(cause), LSN: header.LSN, EntryTime: header.Time, IsPrepare: header.Kind == entry.Prepare, IsAtEntry: true,
 		Cause: cause, Text: text + ": " + subject + DescribeCause(cause),
 	}
 }
@@ -172,10 +172,10 @@ var ErrStreamPaused = order.NewRestart("an entry requires a copy")
 
 // PrecedingEntry ends a session at an entry that would hold the stream while a fileChecker's copy is pending. That copy can be
 // the only reason, as for the publisher's counterpart of a local ALTER TABLE, so the entry is first applied without it.
-type PrecedingEntry struct{ Lsn pg.LSN }
+type PrecedingEntry struct{ LSN pg.LSN }
 
 func (e *PrecedingEntry) Error() string { return e.Unwrap().Error() }
 
 func (e *PrecedingEntry) Unwrap() error {
-	return order.NewRestart("the automatic copies are delayed until after the entry at LSN %s", e.Lsn)
+	return order.NewRestart("the automatic copies are delayed until after the entry at LSN %s", e.LSN)
 }

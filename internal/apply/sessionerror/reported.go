@@ -27,7 +27,7 @@ const (
 type Reported struct {
 	State protocol.State
 	Text  string // the cause and the remedy
-	Lsn   pg.LSN // of the transaction that cannot be applied, or 0
+	LSN   pg.LSN // of the transaction that cannot be applied, or 0
 	Cause *failure.Error
 	// IsAtEntry reports that the stream opens, and the error occurs at one of its entries.
 	IsAtEntry bool
@@ -61,12 +61,12 @@ func NewReported(err error, subscription, encoding string) *Reported {
 	described.Cause = toFailure(err, described.State).ConvertText(convertText)
 	described.limitSize()
 	if isStop {
-		described.Lsn = stop.Lsn
+		described.LSN = stop.LSN
 		described.IsAtEntry = stop.IsAtEntry
 		described.IsCopy = stop.IsCopy
 	}
-	if described.Lsn != 0 {
-		described.Cause.LSN = described.Lsn
+	if described.LSN != 0 {
+		described.Cause.LSN = described.LSN
 	}
 	return described
 }

@@ -34,7 +34,7 @@ func (p *Tracker) GetReport() protocol.Report {
 	visible := IncludeAdopted(p.applied, p.adopted)
 	report := protocol.Report{
 		Subscription: p.Subscription, Generation: p.info.Generation, State: protocol.StateStreaming,
-		AppliedLSN: p.applied.Position.LSN, ConfirmedLSN: p.confirmed.Lsn, RestartLSN: p.confirmed.restartLSN,
+		AppliedLSN: p.applied.Position.LSN, ConfirmedLSN: p.confirmed.LSN, RestartLSN: p.confirmed.restartLSN,
 		Anchor: p.confirmed.anchor, SessionID: p.sessionID, FollowedEpoch: p.followedEpoch, Epoch: int64(p.epoch), VerdictFlushShare: p.FlushShare.getShare(),
 		TransactionCount: p.total.TransactionCount, PreparedCount: len(visible.Prepared),
 		OldestPrepared: ListPrepared(visible, maxReportedPreparedCount), SavedRowCount: p.SavedRowCount.Load(),
@@ -50,10 +50,10 @@ func (p *Tracker) GetReport() protocol.Report {
 	case current != nil:
 		report.State = current.State
 		report.Error = current.Text
-		report.ErrorLSN = current.Lsn
+		report.ErrorLSN = current.LSN
 		report.Failure = current.Cause
 		if p.stop != nil && current.State != protocol.StateLost {
-			report.ErrorLSN = cmp.Or(current.Lsn, p.stop.Lsn)
+			report.ErrorLSN = cmp.Or(current.LSN, p.stop.LSN)
 		}
 	case !p.isStreaming:
 		report.State = protocol.StateDisconnected

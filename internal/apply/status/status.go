@@ -21,7 +21,7 @@ import (
 // progressMark is a position on the subscriber. restartLSN <= lsn.
 type progressMark struct {
 	sequence        int64
-	Lsn, restartLSN pg.LSN
+	LSN, restartLSN pg.LSN
 	anchor          pg.Anchor
 	HasPendingCopy  bool // see protocol.StateCheck
 }
@@ -159,7 +159,7 @@ func (p *Tracker) StartStream(info protocol.StreamInfo) {
 func (p *Tracker) ClearCopyProblem() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.problem != nil && (p.problem.IsCopy || p.problem.Lsn == 0) {
+	if p.problem != nil && (p.problem.IsCopy || p.problem.LSN == 0) {
 		p.problem = nil
 	}
 }
@@ -199,7 +199,7 @@ func (p *Tracker) ApplyBatch(batch *order.Batch) {
 	p.applied.ApplyVerdicts(record.Verdicts...)
 	p.total = order.Progress{Time: max(p.total.Time, batch.Time), TransactionCount: p.total.TransactionCount + batch.TransactionCount, ResumeLSN: batch.ResumeLSN}
 	// A stop follows all earlier entries, so the position advances below it only after a failover or restore.
-	if lsn := p.applied.Position.LSN; p.problem != nil && p.problem.Lsn != 0 && !p.problem.IsCopy && lsn > min(p.problem.Lsn, previousLSN) {
+	if lsn := p.applied.Position.LSN; p.problem != nil && p.problem.LSN != 0 && !p.problem.IsCopy && lsn > min(p.problem.LSN, previousLSN) {
 		p.problem = nil
 	}
 }
@@ -220,7 +220,7 @@ func (p *Tracker) SetError(err error, recurrenceDeadline time.Time) (current *se
 	isNew = p.recurring == nil || p.recurring.Text != current.Text
 	p.problem = current
 	p.recurring = current
-	if current.IsAtEntry && current.Lsn != 0 && !current.IsCopy {
+	if current.IsAtEntry && current.LSN != 0 && !current.IsCopy {
 		p.stop = current
 	}
 	p.isStreaming = false
@@ -293,7 +293,7 @@ func (p *Tracker) IsCopying() bool {
 }
 
 func (p *Tracker) getMark() progressMark {
-	mark := progressMark{sequence: p.applied.Sequence, Lsn: p.applied.Position.LSN, anchor: p.applied.Position.Anchor}
+	mark := progressMark{sequence: p.applied.Sequence, LSN: p.applied.Position.LSN, anchor: p.applied.Position.Anchor}
 	mark.HasPendingCopy = p.applied.NeedsCopy() || len(p.applied.PreparesToResend) > 0
 	mark.restartLSN = p.applied.GetRestartLSN(p.adopted)
 	if !p.applied.IsTwoPhase {

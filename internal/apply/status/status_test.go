@@ -44,7 +44,7 @@ func TestStopOutlastsFenceOfCommand(t *testing.T) {
 		}
 	}
 	startStream()
-	p.SetError(&sessionerror.Stop{State: protocol.StateConflict, Lsn: 160, IsAtEntry: true}, time.Time{})
+	p.SetError(&sessionerror.Stop{State: protocol.StateConflict, LSN: 160, IsAtEntry: true}, time.Time{})
 	p.SetStall(failure.New(failure.CodeLockWait, "the fence is locked"), "")
 	requireReport(protocol.StateBlocked, 160)
 	p.SetError(context.DeadlineExceeded, time.Time{})
