@@ -64,6 +64,16 @@ groups:
           summary: "Subscription {{ $labels.subscription }} is {{ $value | humanizeDuration }} behind"
           description: "`pgfanout status` shows its rate and its time to catch up."
 
+      - alert: PgfanoutStandbyApplierMissing
+        expr: >-
+          max by (subscription) (pgfanout_slot_standby_appliers) == 0
+          and on (subscription) max by (subscription) (max_over_time(pgfanout_slot_standby_appliers[1d])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Subscription {{ $labels.subscription }} has lost its standby applier"
+          description: "Nothing would take over from its applier. `pgfanout status` shows the remaining processes and their errors."
+
       - alert: PgfanoutPreparedTransactionOld
         expr: max by (subscription) (pgfanout_slot_oldest_prepared_age_seconds) > 900
         labels: {severity: warning}

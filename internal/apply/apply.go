@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,6 +66,7 @@ type applier struct {
 	initialSubscription *config.Subscription
 
 	epoch              store.Epoch
+	previousEpoch      *store.Epoch     // see store.Store.ClaimEpoch
 	claimedEpochs      chan store.Epoch // passes epoch to watchEpochs, once a relay has admitted a stream
 	memory             order.Memory
 	lockTimeouts       locks.TimeoutPolicy
@@ -96,28 +98,47 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 	if err != nil {
 		return err
 	}
+	a := newApplier(cfg, subscription, logger)
+	return a.run(ctx, registry, func(ctx context.Context) { a.maintainLeaseForStandby(ctx, cfg) })
+}
+
+func newApplier(cfg *config.Config, subscription *config.Subscription, logger *slog.Logger) *applier {
+	name := subscription.Name
 	a := &applier{
 		config: cfg, subscription: subscription, initialSubscription: subscription, logger: logger, statusTracker: status.NewTracker(name),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))), claimedEpochs: make(chan store.Epoch, 1),
 	}
 	a.lockTimeouts.GetAppliedLSN = a.statusTracker.GetAppliedLSN
 	a.subscriberTimeline = failover.Timeline{Config: cfg, Subscription: subscription}
-	a.relay = &status.RelayClient{Status: a.statusTracker, PreviewXIDs: make(chan []pg.XID)}
+	a.relay = &status.RelayClient{Status: a.statusTracker, PreviewXIDs: make(chan []pg.XID), StandbyDetected: make(chan struct{})}
 	a.catalogLocks.HasPrepared = a.statusTracker.HasPrepared
 	a.files.StatusTracker = a.statusTracker
 	a.files.Relay = a.relay
 	a.files.Logger = a.logger
-	if err := status.RegisterMetrics(registry, a.statusTracker); err != nil {
+	return a
+}
+
+// run calls maintainLease beside the sessions. It leaves no goroutine or connection, because a standby runs one applier after another.
+func (a *applier) run(ctx context.Context, registry prometheus.Registerer, maintainLease func(context.Context)) error {
+	collector := status.NewCollector(a.statusTracker)
+	if err := registry.Register(collector); err != nil {
 		return err
 	}
+	defer registry.Unregister(collector)
 	if err := a.connectRelay(); err != nil {
 		return err
 	}
+	defer func() { a.relay.GetClient().Close() }()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go a.relay.SendReports(ctx)
-	go func() { cancel(watchEpochs(ctx, cfg, name, a.claimedEpochs)) }()
-	if err = a.runSessions(ctx); errors.Is(context.Cause(ctx), sessionerror.ErrSuperseded) {
+	cfg := a.config
+	tasks.Go(func() { a.relay.SendReports(ctx) })
+	tasks.Go(func() { cancel(watchEpochs(ctx, cfg, a.initialSubscription.Name, a.claimedEpochs)) })
+	tasks.Go(func() { maintainLease(ctx) })
+	err := a.runSessions(ctx)
+	if errors.Is(context.Cause(ctx), sessionerror.ErrSuperseded) {
 		return sessionerror.ErrSuperseded
 	}
 	return err

@@ -114,7 +114,7 @@ func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *sto
 		if err := a.refuseForeignApplier(ctx, subscriberStore); err != nil {
 			return err
 		}
-		epoch, err := subscriberStore.ClaimEpoch(ctx)
+		epoch, err := subscriberStore.ClaimEpoch(ctx, a.previousEpoch)
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/apply/sessionerror"
+	applystatus "pgfanout/internal/apply/status"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/monitoring"
 	"pgfanout/internal/cli/provision"
@@ -27,8 +28,10 @@ type daemon struct {
 	name           string
 	metricsAddress string
 	readiness      monitoring.Readiness
-	run            func(context.Context, *config.Config, string, *slog.Logger, prometheus.Registerer) error
+	run            daemonFunction
 }
+
+type daemonFunction func(ctx context.Context, cfg *config.Config, name string, logger *slog.Logger, registry prometheus.Registerer) error
 
 func (a *application) newRelayCommand() *cobra.Command {
 	return &cobra.Command{
@@ -58,7 +61,7 @@ relay rereads the configuration file when it changes. SIGTERM stops it cleanly.`
 }
 
 func (a *application) newApplyCommand() *cobra.Command {
-	var shouldCreateTables bool
+	var shouldCreateTables, isStandby bool
 	command := &cobra.Command{
 		Use:   "apply NAME",
 		Short: "Run the applier of one subscription",
@@ -66,33 +69,40 @@ func (a *application) newApplyCommand() *cobra.Command {
 
 The first start creates the slot and copies the slice into empty or missing tables. The applier
 retries while a relay or the subscriber is down, and while a conflict lasts. It exits with code 3
-if its slot is lost, and with code 4 if another applier takes over. SIGTERM stops it cleanly.`,
-		Example: "  pgfanout apply warehouse_1\n  pgfanout apply warehouse_1 --create-tables",
+if its slot is lost, and with code 4 if another applier takes over. SIGTERM stops it cleanly.
+
+With --standby, the process waits while another applier of the subscription is active, takes over
+when that applier fails, and waits again instead of exiting with code 4.`,
+		Example: "  pgfanout apply warehouse_1\n  pgfanout apply warehouse_1 --standby\n  pgfanout apply warehouse_1 --create-tables",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
 			applier := daemon{
 				kind: "subscription", name: subscription.Name, metricsAddress: subscription.MetricsAddress, run: apply.Run,
 				readiness: monitoring.Readiness{
-					MetricName: "pgfanout_apply_state", ReadyStates: []string{string(protocol.StateStreaming), string(protocol.StateCopying)},
+					MetricName: "pgfanout_apply_state", ReadyStates: []string{string(protocol.StateStreaming), string(protocol.StateCopying), string(applystatus.StateStandby)},
 				},
+			}
+			if isStandby {
+				applier.run = apply.RunStandby
 			}
 			if shouldCreateTables {
 				if err := cfg.RequirePublisherDSN(); err != nil {
 					return fmt.Errorf("--create-tables reads the publisher: %w", err)
 				}
-				applier.run = createTablesAndApply
+				applier.run = applier.run.createTablesAndApply
 			}
 			tuneApplierRuntime()
 			return a.runDaemon(ctx, cfg, applier)
 		}),
 	}
 	command.Flags().BoolVar(&shouldCreateTables, "create-tables", false, "at the start, create missing tables, keys and types; reads the publisher")
+	command.Flags().BoolVar(&isStandby, "standby", false, "wait until no other applier of the subscription is active")
 	return command
 }
 
 // createTablesAndApply retries a failed creation in the background, so that an applier whose tables
 // exist can drain the change log while the publisher is down.
-func createTablesAndApply(ctx context.Context, cfg *config.Config, name string, logger *slog.Logger, registry prometheus.Registerer) error {
+func (runApplier daemonFunction) createTablesAndApply(ctx context.Context, cfg *config.Config, name string, logger *slog.Logger, registry prometheus.Registerer) error {
 	const retryInterval = 2 * time.Second
 	subscription, err := cfg.GetSubscription(name)
 	if err != nil {
@@ -118,7 +128,7 @@ func createTablesAndApply(ctx context.Context, cfg *config.Config, name string, 
 	case <-created:
 	case <-time.After(retryInterval):
 	}
-	return apply.Run(ctx, cfg, name, logger, registry)
+	return runApplier(ctx, cfg, name, logger, registry)
 }
 
 func (a *application) runDaemon(ctx context.Context, cfg *config.Config, d daemon) error {

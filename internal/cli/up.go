@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,7 +33,8 @@ func (a *application) newUpCommand() *cobra.Command {
 		Long: `Run this machine's relays and appliers as child processes, and restart those that exit.
 
 With --machine, these are the tables whose machine key has that value. Without it, they are the
-tables whose machine key is absent or equals the host name. When the configuration file changes,
+tables whose machine key is absent or equals the host name. The applier of a subscription that
+lists several machines runs on each of them, with --standby. When the configuration file changes,
 processes are started, stopped and restarted to match it; an invalid file changes nothing.`,
 		Example: "  pgfanout up\n  pgfanout up --machine warehouse-1 -c /etc/pgfanout/pgfanout.toml",
 		Args:    cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
@@ -107,9 +109,12 @@ func (a *application) listProcesses(cfg *config.Config, options upOptions) (proc
 		}
 	}
 	for _, subscription := range cfg.Subscriptions {
-		if isLocal(subscription.Machine) {
+		if slices.ContainsFunc(subscription.Machine.ListNames(), isLocal) {
 			err = errors.Join(err, cfg.RequireSubscriberDSN(&subscription))
 			arguments := []string{"apply", subscription.Name}
+			if subscription.Machine.HasStandby() {
+				arguments = append(arguments, "--standby")
+			}
 			if options.shouldCreateTables {
 				arguments = append(arguments, "--create-tables")
 			}

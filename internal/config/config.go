@@ -72,7 +72,7 @@ type Subscription struct {
 	MaxCopyConnections int `toml:"max_copy_connections"`
 	// MaxCopyRate limits the bytes of rows that a copy reads in a second; 0 means no limit.
 	MaxCopyRate    ByteSize `toml:"max_copy_rate"`
-	Machine        string   `toml:"machine"`
+	Machine        Machines `toml:"machine"`
 	MetricsAddress string   `toml:"metrics_address"`
 	// MinTimeline excludes the hosts of DSN with a lower timeline. A command sets it once it has found the primary.
 	MinTimeline pg.TimelineID `toml:"-"`

@@ -161,6 +161,11 @@ func checkValue(fieldType reflect.Type, value *unstable.Node) error {
 	case reflect.TypeFor[*bool]():
 		expectedKind = unstable.Bool
 		description = "true or false without quotes"
+	case reflect.TypeFor[Machines]():
+		description = `a string in quotes, or a list of strings such as ["first", "second"]`
+		if value.Kind == unstable.Array {
+			expectedKind = unstable.Array
+		}
 	case reflect.TypeFor[[]string]():
 		expectedKind = unstable.Array
 		description = `a list of strings, such as ["first", "second"]`

@@ -85,7 +85,13 @@ func (v validator) validateSubscription(prefix string, subscription *Subscriptio
 		v.addError(prefix+"name", `subscription name %q is invalid: write 1 to 40 letters, digits, underscores and hyphens, such as name = "warehouse_1"`, subscription.Name)
 	}
 	v.checkUnique(prefix+"name", "subscription name", "", subscription.Name)
-	v.checkMetricsAddress(prefix, subscription.Machine, subscription.MetricsAddress)
+	for index, machine := range subscription.Machine.ListNames() {
+		if machine == "" && len(subscription.Machine) > 0 || slices.Contains(subscription.Machine[:index], machine) {
+			v.addError(prefix+"machine", `machine has an empty or repeated name %q: write different names, such as machine = ["depot-a", "depot-b"]`, machine)
+			break
+		}
+		v.checkMetricsAddress(prefix, machine, subscription.MetricsAddress)
+	}
 	if len(subscription.Publications) == 0 || slices.Contains(subscription.Publications, "") {
 		v.addError(prefix+"publications", `subscription %q needs the names of its publications, such as publications = ["region_1"]`, subscription.Name)
 	}

@@ -94,7 +94,7 @@ func ReadRequest(request *http.Request, maxSize int64, value any) error {
 
 var statusByCode = map[ErrorCode]int{
 	CodeLost: http.StatusGone, CodeUnavailable: http.StatusServiceUnavailable,
-	CodeBlocked: http.StatusConflict, CodeForbidden: http.StatusForbidden,
+	CodeBlocked: http.StatusConflict, CodeInvalid: http.StatusBadRequest, CodeForbidden: http.StatusForbidden,
 }
 
 // WriteResponse writes value as JSON if err is nil, and otherwise a refusal.

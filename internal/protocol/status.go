@@ -109,6 +109,8 @@ type SlotStatus struct {
 	IsLossStored bool `json:"is_loss_stored"`
 	// HasStream is true while the relay serves an admitted stream of this generation.
 	HasStream bool `json:"has_stream"`
+	// Appliers has the processes that compete for the lease. It is empty without a standby applier.
+	Appliers []Applier `json:"appliers,omitzero"`
 	// Report is the applier's last report to this relay for this generation, or nil.
 	Report    *Report       `json:"report"`
 	ReportAge time.Duration `json:"report_age_nanoseconds"`

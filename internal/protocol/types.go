@@ -189,6 +189,8 @@ type ReportReceipt struct {
 	Time RelayTime `json:"time,string"`
 	// RelayStall is the result of RelayStatus.DescribeStall.
 	RelayStall string `json:"relay_stall,omitzero"`
+	// HasStandby reports that a standby applier waits for the subscription's lease.
+	HasStandby bool `json:"has_standby,omitzero"`
 	// PreviewXIDs lists large transactions that are open on the publisher, oldest first; see Client.OpenPreview.
 	PreviewXIDs []pg.XID `json:"preview_xids,omitzero"`
 }
@@ -210,6 +212,7 @@ const (
 	CodeLost        ErrorCode = "lost"        // the slot is lost; only resync continues
 	CodeUnavailable ErrorCode = "unavailable" // retry, with another relay if there is one
 	CodeBlocked     ErrorCode = "blocked"     // an operator must act; the message names the remedy
+	CodeInvalid     ErrorCode = "invalid"     // the request exceeds a limit
 	CodeForbidden   ErrorCode = "forbidden"   // the credential does not permit the request
 	// CodeRewind tells an applier to store the position Error.LSN and to request the stream again. The
 	// publisher's history lacks its position, but it has received only heartbeats since that LSN.

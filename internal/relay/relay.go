@@ -29,6 +29,7 @@ import (
 	"pgfanout/internal/config"
 	"pgfanout/internal/decode"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/appliers"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
@@ -61,6 +62,7 @@ type relay struct {
 	peers    *peers.Set
 	streams  streamRegistry
 	refusals refusalRegistry
+	appliers *appliers.Registry
 
 	copyResources *stream.CopyResources
 	toastValues   *toast.Values
@@ -116,6 +118,7 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	r.peers = peers.NewSet(name, watcher.getConfig, r.getRelayStatus)
 	r.streams = streamRegistry{streams: map[string]*activeStream{}, failures: task.NewFailureLog(logger, "continue a stream")}
 	r.copyResources = stream.NewCopyResources(settings.DataDirectory)
+	r.appliers = appliers.NewRegistry(time.Now())
 	r.statistics.Store(&decode.Statistics{})
 	r.store, err = datastore.New(datastore.Options{
 		FS: filesystem, Directory: settings.DataDirectory, SegmentSize: int64(settings.SegmentSize), BufferSize: int64(settings.BufferSize), Logger: logger,

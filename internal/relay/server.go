@@ -69,6 +69,7 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathOrigins:      newOperationHandler(s, operation.readOrigins),
 		"POST " + protocol.PathSequences:    newOperationHandler(s, operation.readSequences),
 		"POST " + protocol.PathPrimary:      s.handlePrimary,
+		"POST " + protocol.PathApplier:      s.handleApplier,
 		"GET " + protocol.PathStatus:        s.handleStatus,
 		"GET " + protocol.PathData:          s.handleData,
 	} {
@@ -141,6 +142,9 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request,
 	}
 	local := s.getRelayStatus()
 	receipt := protocol.ReportReceipt{Time: readClock(), PreviewXIDs: s.listPreviewXIDs(), RelayStall: local.DescribeStall()}
+	if _, err := s.config.getConfig().GetSubscription(report.Subscription); err == nil {
+		receipt.HasStandby = s.appliers.RecordReport(&report, time.Now())
+	}
 	protocol.WriteResponse(writer, receipt, convertLostError(s.administrator.acceptReport(request.Context(), report)))
 	return nil
 }

@@ -69,6 +69,7 @@ func (r *relay) getStatus() protocol.Status {
 		slotStatus := r.getSlotStatus(r.addUnrecordedLoss(current), &status.Relay)
 		slotStatus.IsLossStored = current.State == slot.StateLost
 		slotStatus.HasStream = r.streams.hasAdmittedStream(current)
+		slotStatus.Appliers = r.appliers.ListAppliers(current.Name, time.Now())
 		status.Slots = append(status.Slots, slotStatus)
 	}
 	return status

@@ -31,6 +31,7 @@ type cluster struct {
 	publisherDSN string
 	// spareAppliers holds a second daemon for each subscriber, which replaces a paused applier.
 	spareAppliers   []*topology.Daemon
+	standbyAppliers [][]*topology.Daemon // two for each subscriber
 	links           []link
 	subscriberLinks []link                        // from each applier to its subscriber
 	views           map[string]*topology.Topology // the configuration of each daemon, by path
@@ -95,7 +96,7 @@ func createCluster(ctx context.Context, options Options) (_ *cluster, err error)
 		err = c.startBuiltinSubscription(ctx)
 	}
 	if err == nil {
-		err = c.connectDaemons(ctx, options.Seed)
+		err = c.connectDaemons(ctx, options)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.close())
@@ -177,7 +178,7 @@ func (c *cluster) addView(daemon *topology.Daemon) (*topology.Topology, error) {
 	return view, nil
 }
 
-func (c *cluster) connectDaemons(ctx context.Context, seed uint64) error {
+func (c *cluster) connectDaemons(ctx context.Context, options Options) error {
 	for _, relay := range c.Relays {
 		view, err := c.addView(relay.Daemon)
 		if err != nil {
@@ -200,6 +201,7 @@ func (c *cluster) connectDaemons(ctx context.Context, seed uint64) error {
 		}
 		view.Subscribers[index].Keys["dsn"] = selectRole(dsn)
 		c.subscriberLinks = append(c.subscriberLinks, c.links[len(c.links)-1])
+		c.addStandbyAppliers(subscriber.Applier, options.Binary)
 		c.spareAppliers = append(c.spareAppliers, c.AddDaemon(subscriber.Applier.Name+"-spare", c.Binary, subscriber.Applier.Options.Arguments...))
 	}
 	dsn, err := c.addDatabaseLink("coordinator to publisher", c.publisherHosts)
@@ -208,7 +210,7 @@ func (c *cluster) connectDaemons(ctx context.Context, seed uint64) error {
 	}
 	c.coordinator, err = c.AddCoordinator(ctx, "--publisher", dsn+" target_session_attrs=primary", "--history", c.getPaymentHistoryPath(),
 		"--rate", "20", "--abort-share", "0.2", "--verdict-delay-jitter", "1s", "--max-in-doubt", "50", "--concurrency", "2",
-		"--seed", strconv.FormatUint(seed, 10))
+		"--seed", strconv.FormatUint(options.Seed, 10))
 	return errors.Join(err, c.writeConfigs())
 }
 

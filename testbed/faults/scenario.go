@@ -29,6 +29,7 @@ var scenarioInjections = []injection{
 	{"restore-subscriber", 2, (*actor).restoreSubscriber},
 	{"fail-over-subscriber", 3, (*actor).failOverSubscriber},
 	{"fail-over-subscriber-asynchronously", 2, (*actor).failOverSubscriberAsynchronously},
+	{"take-over-applier", 3, (*actor).takeOverApplier},
 	{"crash-inside-record", 2, (*actor).crashInsideRecord},
 	{"restore-publisher", 2, (*actor).restorePublisher},
 	{"corrupt-relay-files", 2, (*actor).corruptRelayFiles},

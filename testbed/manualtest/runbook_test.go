@@ -62,6 +62,7 @@ var scenarios = map[string]func(*scenario) []string{
 	},
 	"Lost slot":           (*scenario).loseSlot,
 	"Schema change":       func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
+	"Applier loss":        (*scenario).prepareApplierLoss,
 	"Subscriber failover": (*scenario).prepareSubscriberFailover,
 	"Publisher failover":  (*scenario).prepareFailover,
 	"Replacing a credential": func(s *scenario) []string {

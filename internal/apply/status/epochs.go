@@ -22,3 +22,10 @@ func (p *Tracker) SetFollowedEpoch(followed protocol.FollowedEpoch) {
 	defer p.mutex.Unlock()
 	p.followedEpoch = followed
 }
+
+// GetEpoch returns 0 until SetEpoch.
+func (p *Tracker) GetEpoch() store.Epoch {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.epoch
+}

@@ -8,11 +8,39 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// RegisterMetrics registers metrics that are computed from the progress at each scrape.
-func RegisterMetrics(registry prometheus.Registerer, p *Tracker) error {
+// The values of the metric pgfanout_apply_state that only a waiting standby has.
+const (
+	StateStandby             protocol.State = "standby"
+	StateStandbyDisconnected protocol.State = "standby_disconnected"
+)
+
+func sendStates(metrics chan<- prometheus.Metric, subscription string, states []protocol.State, current protocol.State) {
+	description := prometheus.NewDesc("pgfanout_apply_state", "1 for the subscription's current state.", []string{"state"}, prometheus.Labels{"subscription": subscription})
+	for _, state := range states {
+		value := 0.0
+		if state == current {
+			value = 1
+		}
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, string(state))
+	}
+}
+
+// NewStandbyCollector returns the metrics of a waiting standby. getError returns nil while the standby could take over.
+func NewStandbyCollector(subscription string, getError func() error) prometheus.Collector {
+	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		current := StateStandby
+		if getError() != nil {
+			current = StateStandbyDisconnected
+		}
+		sendStates(metrics, subscription, []protocol.State{StateStandby, StateStandbyDisconnected}, current)
+	})
+}
+
+// NewCollector returns metrics that are computed from the progress at each scrape.
+func NewCollector(p *Tracker) prometheus.Collector {
 	labels := prometheus.Labels{"subscription": p.Subscription}
 	startTime := time.Now()
-	return registry.Register(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		report := p.GetReport()
 		if p.isRelayStalled.Load() && (report.State == protocol.StateStreaming || report.State == protocol.StateCopying) {
 			report.State = protocol.StateDisconnected
@@ -20,14 +48,7 @@ func RegisterMetrics(registry prometheus.Registerer, p *Tracker) error {
 		send := func(name, help string, valueType prometheus.ValueType, value float64) {
 			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("pgfanout_apply_"+name, help, nil, labels), valueType, value)
 		}
-		stateDescription := prometheus.NewDesc("pgfanout_apply_state", "1 for the subscription's current state.", []string{"state"}, labels)
-		for _, state := range protocol.States {
-			value := 0.0
-			if state == report.State {
-				value = 1
-			}
-			metrics <- prometheus.MustNewConstMetric(stateDescription, prometheus.GaugeValue, value, string(state))
-		}
+		sendStates(metrics, p.Subscription, protocol.States, report.State)
 		var lag, preparedAge float64
 		if !report.AppliedTime.IsZero() {
 			lag = time.Since(report.AppliedTime).Seconds()
@@ -47,5 +68,5 @@ func RegisterMetrics(registry prometheus.Registerer, p *Tracker) error {
 		send("verdict_flush_ratio", "Recent share of time in which a backlog waited for the flush of a verdict.", prometheus.GaugeValue, report.VerdictFlushShare)
 		send("saved_rows", "Rows in the subscriber's table pgfanout.saved_rows.", prometheus.GaugeValue, float64(report.SavedRowCount))
 		send("copied_rows", "Rows written by the running copy.", prometheus.GaugeValue, float64(report.CopiedRowCount))
-	}))
+	})
 }

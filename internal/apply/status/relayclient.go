@@ -21,6 +21,8 @@ type RelayClient struct {
 	Status *Tracker
 	// PreviewXIDs passes protocol.ReportReceipt.PreviewXIDs to a speculator that waits for them.
 	PreviewXIDs chan []pg.XID
+	// StandbyDetected passes protocol.ReportReceipt.HasStandby to a goroutine that waits for it.
+	StandbyDetected chan struct{}
 
 	mutex  sync.Mutex // precedes that of status
 	client *protocol.Client
@@ -61,6 +63,12 @@ func (r *RelayClient) sendReport(ctx context.Context) {
 	client := r.GetClient()
 	report := r.Status.GetReport()
 	receipt, err := client.SendReport(ctx, report)
+	if receipt.HasStandby {
+		select {
+		case r.StandbyDetected <- struct{}{}:
+		default:
+		}
+	}
 	if len(receipt.PreviewXIDs) > 0 && report.State == protocol.StateStreaming {
 		select {
 		case r.PreviewXIDs <- receipt.PreviewXIDs:

@@ -62,11 +62,15 @@ func (s *Store) Join(ctx context.Context, conn *pgx.Conn, epoch Epoch) error {
 	return nil
 }
 
-// ClaimEpoch starts a new epoch, which supersedes all earlier appliers.
-func (s *Store) ClaimEpoch(ctx context.Context) (epoch Epoch, err error) {
+// ClaimEpoch starts a new epoch, which supersedes all earlier appliers. It returns ErrSuperseded unless previous is nil or the
+// stored epoch, so that a standby which was paused after its decision to take over does not supersede its successor.
+func (s *Store) ClaimEpoch(ctx context.Context, previous *Epoch) (epoch Epoch, err error) {
 	err = s.Conn.QueryRow(ctx, `UPDATE pgfanout.subscriptions
 		SET epoch = greatest(epoch + $2, (extract(epoch FROM pg_catalog.clock_timestamp()) * 1000000)::int8)
-		WHERE id = $1 RETURNING epoch`, s.ID, 1+rand.Int64N(maxEpochIncrement)).Scan(&epoch)
+		WHERE id = $1 AND epoch = coalesce($3, epoch) RETURNING epoch`, s.ID, 1+rand.Int64N(maxEpochIncrement), previous).Scan(&epoch)
+	if previous != nil && errors.Is(err, pgx.ErrNoRows) {
+		return 0, ErrSuperseded
+	}
 	return epoch, err
 }
 

@@ -17,7 +17,21 @@ func InspectPosition(ctx context.Context, conn *pgx.Conn, name string) (state *o
 	}
 	// The epoch is read last, so no later applier has written the state.
 	if state, err = found.ReadVisibleState(ctx); err == nil {
-		err = conn.QueryRow(ctx, "SELECT epoch FROM pgfanout.subscriptions WHERE id = $1", found.ID).Scan(&epoch)
+		epoch, err = found.readEpoch(ctx)
 	}
 	return state, epoch, err
+}
+
+// InspectEpoch returns the epoch of the subscription's last applier, or 0 if there has been none. It changes nothing.
+func InspectEpoch(ctx context.Context, conn *pgx.Conn, name string) (Epoch, error) {
+	found, err := Inspect(ctx, conn, name)
+	if found == nil {
+		return 0, err
+	}
+	return found.readEpoch(ctx)
+}
+
+func (s *Store) readEpoch(ctx context.Context) (epoch Epoch, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT epoch FROM pgfanout.subscriptions WHERE id = $1", s.ID).Scan(&epoch)
+	return epoch, err
 }

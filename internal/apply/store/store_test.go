@@ -18,7 +18,7 @@ func TestJoinFailsAfterSessionIsFenced(t *testing.T) {
 	ctx := t.Context()
 	applier, err := Open(ctx, server.ConnectForTest(t, "postgres"), "copy")
 	topology.RequireNoError(t, err)
-	epoch, err := applier.ClaimEpoch(ctx)
+	epoch, err := applier.ClaimEpoch(ctx, nil)
 	topology.RequireNoError(t, err)
 	topology.RequireNoError(t, applier.StartSession(ctx, epoch))
 	topology.RequireNoError(t, applier.Join(ctx, server.ConnectForTest(t, "postgres"), epoch))
@@ -94,5 +94,21 @@ func TestRepeatedSkipWritesItsRequestAgain(t *testing.T) {
 	}
 	if writerXIDs[0] == writerXIDs[1] {
 		t.Errorf("xmin of the request after the second Skip: expected a new XID, actual %s again", writerXIDs[0])
+	}
+}
+
+// A standby can be paused between its decision to take over and its claim.
+func TestClaimEpochKeepsLaterApplier(t *testing.T) {
+	t.Parallel()
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	ctx := t.Context()
+	applier, err := Open(ctx, server.ConnectForTest(t, "postgres"), "copy")
+	topology.RequireNoError(t, err)
+	observed, err := InspectEpoch(ctx, applier.Conn, "copy")
+	topology.RequireNoError(t, err)
+	_, err = applier.ClaimEpoch(ctx, &observed)
+	topology.RequireNoError(t, err)
+	if _, err = applier.ClaimEpoch(ctx, &observed); !errors.Is(err, ErrSuperseded) {
+		t.Fatalf("second claim after epoch %d: expected %v, actual %v", observed, ErrSuperseded, err)
 	}
 }

@@ -25,7 +25,11 @@ type subscriber struct {
 }
 
 func (s *subscriber) countConnections() int {
-	return cmp.Or(s.MaxConnections, connection.DefaultMaxConnections) + apply.ExtraConnectionCount
+	count := cmp.Or(s.MaxConnections, connection.DefaultMaxConnections) + apply.ExtraConnectionCount
+	if s.Machine.HasStandby() {
+		count += len(s.Machine) // for the lease
+	}
+	return count
 }
 
 func (c *checker) checkSubscription(ctx context.Context, subscription *config.Subscription) (summary string, err error) {
@@ -51,6 +55,10 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 	s.server, err = readServer(ctx, conn)
 	if err != nil {
 		return "", err
+	}
+	if s.Machine.HasStandby() && config.IsLocalAddress(conn.PgConn().Conn().RemoteAddr()) {
+		c.addFinding(SeverityWarning, "machine lists several appliers, but dsn has a local address, which can lead to another database on each machine",
+			"list the subscriber's hosts in dsn, unless that address is a proxy that follows the subscriber's primary")
 	}
 	if s.IsStandby {
 		return "", errors.New("the subscriber is a read-only standby: set dsn to its primary")

@@ -85,7 +85,7 @@ func (d *databaseCheck) compareReport(ctx context.Context, view relaySlot, lsn p
 	reportedEpoch := store.Epoch(view.Report.Epoch)
 	// A local address in another machine's dsn can lead to an unused copy here, which no later applier has claimed.
 	hostname, _ := os.Hostname() // without a host name, every machine key names another machine
-	mayBeUnrelated := d.configured.Machine != "" && d.configured.Machine != hostname && config.IsLocalAddress(conn.PgConn().Conn().RemoteAddr())
+	mayBeUnrelated := len(d.configured.Machine) > 0 && !slices.Contains(d.configured.Machine, hostname) && config.IsLocalAddress(conn.PgConn().Conn().RemoteAddr())
 	switch {
 	case epoch == reportedEpoch && state.Generation == view.Generation && state.Position.LSN >= lsn:
 		d.mismatch, d.verifiedLSN = nil, min(state.Position.LSN, view.Report.ConfirmedLSN)

@@ -48,11 +48,13 @@ func (s relaySlot) hasAdmittedApplier() bool {
 func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Time) *Report {
 	report := &Report{Time: now, Subscriptions: []Subscription{}}
 	slots := map[string]relaySlot{}
+	appliers := applierSet{}
 	var publisherLSN pg.LSN
 	for index, status := range statuses {
 		report.Relays = append(report.Relays, Relay{RelayStatus: status.Relay, Address: cfg.Relays[index].Address})
 		publisherLSN = max(publisherLSN, status.Relay.PublisherLSN)
 		for slotIndex := range status.Slots {
+			appliers.addSlot(&status.Slots[slotIndex])
 			if slot := (relaySlot{&status.Slots[slotIndex], &status.Relay, now.Add(-status.Relay.PrimaryCheckAge)}); slot.isBetterThan(slots[slot.Name]) {
 				slots[slot.Name] = slot
 			}
@@ -67,6 +69,7 @@ func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Tim
 		} else {
 			subscription.Error = noRelayError
 		}
+		subscription.machineCount = len(configured.Machine)
 		report.Subscriptions = append(report.Subscriptions, subscription)
 		delete(slots, configured.Name)
 	}
@@ -76,6 +79,7 @@ func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Tim
 	for index := range report.Subscriptions {
 		subscription := &report.Subscriptions[index]
 		subscription.NextSteps = subscription.listNextSteps()
+		subscription.Appliers = appliers.listAppliers(subscription.Name)
 		subscription.Prepared = append([]protocol.PreparedTransaction{}, subscription.Prepared...)
 	}
 	return report

@@ -57,6 +57,8 @@ type Subscription struct {
 	protocol.CopyRate
 	HasPendingCopy bool  `json:"pending_copy"`
 	SavedRowCount  int64 `json:"saved_row_count"`
+	// Appliers has the processes that compete for the lease. It is empty without a standby applier.
+	Appliers []protocol.Applier `json:"appliers"`
 	// VerdictFlushShare is that of protocol.Report.
 	VerdictFlushShare float64 `json:"verdict_flush_share"`
 	// Failure is the typed form of Error.
@@ -64,9 +66,10 @@ type Subscription struct {
 	// NextSteps holds the commands that an operator should consider, each with a shell comment.
 	NextSteps []string `json:"next_steps"`
 
-	reportTime time.Time // when the relay received the applier's report; zero if there is none
-	checkTime  time.Time // see protocol.StateCheck
-	view       relaySlot
+	reportTime   time.Time // when the relay received the applier's report; zero if there is none
+	checkTime    time.Time // see protocol.StateCheck
+	view         relaySlot
+	machineCount int // of the key machine
 }
 
 // Health summarizes a report. Greater values are worse.

@@ -45,6 +45,7 @@ func (r *Report) FormatTable() string {
 		r.Subscriptions[index].writeProblem(&text, r.Time)
 		r.Subscriptions[index].writeFlushLimit(&text)
 		r.Subscriptions[index].writeSavedRows(&text)
+		r.Subscriptions[index].writeAppliers(&text)
 	}
 	return text.String()
 }

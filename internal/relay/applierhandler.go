@@ -1,0 +1,21 @@
+package relay
+
+import (
+	"net/http"
+	"time"
+
+	"pgfanout/internal/protocol"
+)
+
+func (s *server) handleApplier(writer http.ResponseWriter, request *http.Request, sender caller) error {
+	var body protocol.ApplierRequest
+	if err := sender.readSlotRequest(request, maxSmallRequestSize, &body, &body.Subscription); err != nil {
+		return err
+	}
+	if _, err := s.config.findSubscription(body.Subscription); err != nil {
+		return err
+	}
+	response, err := s.appliers.RecordApplier(&body, time.Now())
+	protocol.WriteResponse(writer, response, err)
+	return nil
+}
