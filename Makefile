@@ -10,7 +10,7 @@ build:
 
 test: build
 	scripts/install-postgres 15 16 17 18
-	-scripts/install-pgbouncer # if this fails, so do only the tests that need it
+	-scripts/install-programs pgbouncer pgbackrest # if this fails, so do only the tests that need them
 	scripts/run-tests $(TEST_FLAGS)
 
 # This needs root and the programs in testbed/bugs/packages.txt.

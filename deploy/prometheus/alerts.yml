@@ -13,7 +13,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Subscription {{ $labels.subscription }} has lost its slot"
-          description: "Read the reason in `pgfanout status`, then run `pgfanout resync {{ $labels.subscription }}`."
+          description: "Read the reason in `pgfanout status`. Unless it names a way to save the slot, run `pgfanout resync {{ $labels.subscription }}`."
 
       - alert: PgfanoutSubscriptionStopped
         expr: max by (subscription, state) (pgfanout_slot_state{state=~"conflict|blocked"}) == 1
@@ -93,8 +93,16 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Relay {{ $labels.instance }} receives no WAL"
+          summary: "Relay {{ $labels.instance }} receives no WAL from the publisher"
           description: "The publisher retains WAL for it up to max_slot_wal_keep_size. `pgfanout status` shows the cause."
+
+      - alert: PgfanoutArchiveFailing
+        expr: pgfanout_relay_archive_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.instance }} cannot read the WAL archive"
+          description: "It cannot continue after an outage that exceeds max_slot_wal_keep_size. `pgfanout status` shows the cause."
 
       - alert: PgfanoutProcessDown
         expr: up{job="pgfanout"} == 0

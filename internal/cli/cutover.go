@@ -64,7 +64,7 @@ func (p *promotion) checkChangeLogApplied(ctx context.Context) error {
 	}
 	var endLSN pg.LSN
 	for _, current := range statuses {
-		if current.Relay.State == protocol.RelayStreaming || current.IsDecoding || current.Relay.EndLSN == 0 {
+		if current.Relay.State == protocol.RelayStreaming || current.Relay.State == protocol.RelayRestoring || current.IsDecoding || current.Relay.EndLSN == 0 {
 			return fmt.Errorf("relay %s is %s, so the end of its change log is not final", current.Relay.Name, current.Relay.State)
 		}
 		endLSN = max(endLSN, current.Relay.EndLSN)

@@ -50,6 +50,10 @@ type Relay struct {
 	SegmentSize ByteSize `toml:"segment_size"`
 	// BufferSize is the memory for open transactions, above which they spill; 0 selects the default.
 	BufferSize ByteSize `toml:"buffer_size"`
+	// RestoreCommand copies an archived WAL segment; empty disables the archive.
+	RestoreCommand string `toml:"restore_command"`
+	// TrustedArchiveLSN declares that the restarts in the archived WAL up to it are the publisher's.
+	TrustedArchiveLSN pg.LSN `toml:"trusted_archive_lsn"`
 }
 
 // Subscription is a [[subscription]] table.

@@ -11,6 +11,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2/unstable"
+
+	"pgfanout/internal/base/pg"
 )
 
 // source maps the keys of a file to their lines, and collects the errors found in it.
@@ -155,6 +157,8 @@ func checkValue(fieldType reflect.Type, value *unstable.Node) error {
 	switch fieldType {
 	case reflect.TypeFor[ByteSize]():
 		return new(ByteSize).UnmarshalText(value.Data)
+	case reflect.TypeFor[pg.LSN]():
+		return new(pg.LSN).UnmarshalText(value.Data)
 	case reflect.TypeFor[int]():
 		expectedKind = unstable.Integer
 		description = "an integer without quotes"

@@ -59,6 +59,7 @@ func (v validator) validateRelay(prefix string, relay *Relay, hasCredentials boo
 	v.checkUnique(prefix+"data_directory", "data_directory", relay.Machine+getRelayHost(relay), relay.DataDirectory)
 	v.checkSize(prefix+"segment_size", relay.SegmentSize)
 	v.checkSize(prefix+"buffer_size", relay.BufferSize)
+	v.validateRestoreCommand(prefix, relay)
 	v.checkMetricsAddress(prefix, relay.Machine, relay.MetricsAddress)
 	if !v.checkAddress(prefix+"address", relay.Address) {
 		return

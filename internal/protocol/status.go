@@ -16,12 +16,13 @@ const (
 	RelayStarting      RelayState = "starting"
 	RelayBootstrapping RelayState = "bootstrapping" // loads the publisher's catalog
 	RelayRebuilding    RelayState = "rebuilding"    // copies a checkpoint and segments from a peer
+	RelayRestoring     RelayState = "restoring"     // reads WAL from the archive
 	RelayStreaming     RelayState = "streaming"
 	RelayStalled       RelayState = "stalled" // serves its change log, but receives no WAL
 )
 
 // RelayStates lists every state of a relay.
-var RelayStates = []RelayState{RelayStarting, RelayBootstrapping, RelayRebuilding, RelayStreaming, RelayStalled}
+var RelayStates = []RelayState{RelayStarting, RelayBootstrapping, RelayRebuilding, RelayRestoring, RelayStreaming, RelayStalled}
 
 // Status is one relay's view of itself and of all slots. Only the relay that an applier reports to
 // has its Report, so the most accurate SlotStatus is the one with the lowest ReportAge.
@@ -46,6 +47,10 @@ type RelayStatus struct {
 	Error string     `json:"error"` // the cause and the remedy, if the relay is not streaming
 	// NeedsRebuild is true if the relay cannot extend its change log, and so cannot rebuild a peer.
 	NeedsRebuild bool `json:"needs_rebuild"`
+	// AwaitsArchive is true if the cause of NeedsRebuild is a failure of the archive, which the relay repeats.
+	AwaitsArchive bool `json:"awaits_archive,omitzero"`
+	// ArchiveError is the failure of the last periodic test of restore_command, or empty.
+	ArchiveError string `json:"archive_error,omitzero"`
 	// BootstrapID identifies the bootstrap from which the change log descends.
 	BootstrapID int64         `json:"lineage,string"`
 	SystemID    pg.SystemID   `json:"system_id,string"`

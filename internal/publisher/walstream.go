@@ -198,6 +198,10 @@ func (s *WALStream) readMessage() error {
 		if err := response.Decode(body); err != nil {
 			return err
 		}
+		// The server derives the code from a stale errno if the file of a removed segment is still open or awaits archiving.
+		if response.Routine == "CheckXLogRemoved" {
+			response.Code = sqlconn.CodeUndefinedFile
+		}
 		return pgconn.ErrorResponseToPgError(&response)
 	default:
 		return fmt.Errorf("unexpected replication message of kind %q and length %d", kind, size)

@@ -47,7 +47,7 @@ func (o operation) adoptSlot(ctx context.Context, request protocol.AdoptRequest)
 			return current, protocol.NewError(protocol.CodeBlocked, "slot %q is already %s; if no subscriber uses it, run `pgfanout drop %[1]s`", current.Name, current.State)
 		}
 		next.IsTwoPhase = adoption.IsTwoPhase
-		return next, nil
+		return next, o.checkLogContinues()
 	})
 	adoption.Generation = protocol.Generation(created.Generation)
 	if err == nil && restartLSN < o.log.GetFloor() {

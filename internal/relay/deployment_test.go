@@ -52,7 +52,7 @@ func TestEmptyRelayKeepsSlotsOfOtherConfiguration(t *testing.T) {
 	requireFirstGeneration(t, top, subscribers...)
 
 	top.MustRunCommand(t, "drop", "other")
-	requireLost(t, top, subscribers[0], "no relay has its change log")
+	requireUnstoredLoss(t, top, subscribers[0], "no relay has its change log")
 	resyncSubscriber(t, top, subscribers[0])
 }
 

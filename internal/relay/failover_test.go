@@ -169,6 +169,6 @@ func TestRestoredPublisherLosesSlots(t *testing.T) {
 	insertItems(t, top.Publisher, 20)
 	top.RequireConverged(t)
 	requireNoError(t, server.Restore(t.Context(), backupPath))
-	requireLost(t, top, top.Subscribers[0], "restore of the publisher")
+	requireUnstoredLoss(t, top, top.Subscribers[0], "restore of the publisher")
 	resyncSubscriber(t, top, top.Subscribers[0])
 }

@@ -113,6 +113,18 @@ func requireLost(t *testing.T, top *topology.Topology, subscriber *topology.Subs
 	}
 }
 
+// requireUnstoredLoss waits until status shows a loss, and checks that the publisher's table does not have it.
+func requireUnstoredLoss(t *testing.T, top *topology.Topology, subscriber *topology.Subscriber, expectedReason string) {
+	t.Helper()
+	requireNoError(t, subscriber.Applier.Start())
+	reason := top.RequireState(t, subscriber.Name, "lost").Error
+	requireContains(t, reason, expectedReason)
+	requireContains(t, reason, "nothing is discarded yet")
+	if state := top.Publisher.MustQueryText(t, "SELECT state FROM pgfanout.slots WHERE name = $1", subscriber.Name); state == "lost" {
+		t.Fatalf("slot %s: expected no stored loss, actual state %s", subscriber.Name, state)
+	}
+}
+
 func resyncSubscriber(t *testing.T, top *topology.Topology, subscriber *topology.Subscriber) {
 	t.Helper()
 	top.MustRunCommand(t, "resync", subscriber.Name)

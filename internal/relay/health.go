@@ -12,6 +12,7 @@ import (
 
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/relay/archive"
 )
 
 var errNotReady = errors.New("is not ready")
@@ -21,23 +22,27 @@ type healthState struct {
 	state        protocol.RelayState
 	err          error
 	needsRebuild bool
+	// awaitsArchive is protocol.RelayStatus.AwaitsArchive.
+	awaitsArchive bool
 }
 
 // health holds the healthState for concurrent use.
 type health struct {
-	relayName  string
-	corruption atomic.Pointer[changelog.CorruptionError] // found by a reader and not yet repaired
-	isDecoding atomic.Bool                               // see protocol.Status
+	relayName    string
+	corruption   atomic.Pointer[changelog.CorruptionError] // found by a reader and not yet repaired
+	isDecoding   atomic.Bool                               // see protocol.Status
+	archiveError atomic.Pointer[string]                    // see protocol.RelayStatus
 
 	mutex   sync.Mutex // guards the fields below
 	current healthState
 	stall   error // see progressMonitor
 }
 
-func (h *health) setState(state protocol.RelayState, err error, needsRebuild bool) {
+// setState also receives the reason for which the data cannot continue, or nil.
+func (h *health) setState(state protocol.RelayState, err, unusableErr error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.current = healthState{state: state, err: err, needsRebuild: needsRebuild}
+	h.current = healthState{state: state, err: err, needsRebuild: unusableErr != nil, awaitsArchive: errors.Is(unusableErr, archive.ErrUnavailable)}
 }
 
 func (h *health) setStall(cause error) {
@@ -100,7 +105,7 @@ type bootstrapLogHandler struct {
 // Handle implements slog.Handler.
 func (h bootstrapLogHandler) Handle(ctx context.Context, record slog.Record) error {
 	if record.Level >= slog.LevelWarn {
-		h.health.setState(protocol.RelayBootstrapping, fmt.Errorf("%s; the relay's log has the details", record.Message), false)
+		h.health.setState(protocol.RelayBootstrapping, fmt.Errorf("%s; the relay's log has the details", record.Message), nil)
 	}
 	return h.Handler.Handle(ctx, record)
 }

@@ -132,7 +132,7 @@ func TestPatroniSwitchoverWhileRelayIsStopped(t *testing.T) {
 				top.RequireConverged(t)
 				requireFirstGeneration(t, top, subscriber)
 			} else {
-				requireLost(t, top, subscriber, "ignore_slots")
+				requireUnstoredLoss(t, top, subscriber, "ignore_slots")
 				resyncSubscriber(t, top, subscriber)
 			}
 		})

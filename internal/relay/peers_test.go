@@ -104,13 +104,14 @@ func TestEmptyRelayWaitsForUnreachablePeer(t *testing.T) {
 		waitForError(t, top.Relays[0], "remove it from the configuration")
 		requireFirstGeneration(t, top, top.Subscribers...)
 		requireNoError(t, top.Relays[1].Start())
-		waitForCheckpoint(t, top, top.Relays...)
 	}
 	emptyRelays(top.Relays[0])
+	waitForCheckpoint(t, top, top.Relays...)
 	top.RequireConverged(t)
 	emptyRelays(top.Relays...)
-	requireLost(t, top, top.Subscribers[0], "no relay")
+	requireUnstoredLoss(t, top, top.Subscribers[0], "no relay has its change log")
 	resyncSubscriber(t, top, top.Subscribers[0])
+	waitForCheckpoint(t, top, top.Relays...)
 }
 
 func TestRelayRaisesFloorWhenPeerHoldsRange(t *testing.T) {

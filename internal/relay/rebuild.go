@@ -19,6 +19,7 @@ import (
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/archive"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/ingest"
@@ -31,9 +32,8 @@ var errWaitingForPeer = errors.New("waiting for another relay")
 // repairRetryInterval separates the copies from a peer that has a damaged checkpoint. Each disconnects the appliers.
 const repairRetryInterval = time.Minute
 
-// rebuildData replaces data that cannot continue. It copies a peer's if it can. It bootstraps, which loses
-// every slot, only if no relay has ever completed a bootstrap or every peer states that it cannot
-// continue either; an unreachable peer may hold the only copy of a subscriber's changes.
+// rebuildData replaces data that cannot continue. It copies a peer's if it can. It bootstraps only if no relay has
+// ever completed a bootstrap, or if every peer states that it cannot continue either and no slot retains log.
 func (p *replicator) rebuildData(ctx context.Context, primary hosts.Primary, claim publisher.Claim) error {
 	if !claim.IsComplete {
 		if claim.IsRelayRunning && claim.Relay != p.name {
@@ -60,9 +60,20 @@ func (p *replicator) rebuildData(ctx context.Context, primary hosts.Primary, cla
 		return p.clonePeer(ctx, primary, *source)
 	}
 	if err := errors.Join(waitErr, p.requireNoUnknownRelay(ctx, polled), p.requireNoOtherDeployment(ctx, claim)); err != nil {
+		return p.addArchiveFailure(err)
+	}
+	if err := p.requireNoRetainingSlot(ctx, polled); err != nil {
 		return err
 	}
 	return p.bootstrapData(ctx, primary, claim)
+}
+
+// addArchiveFailure keeps a failure of the archive visible beside another cause of waiting.
+func (p *replicator) addArchiveFailure(err error) error {
+	if errors.Is(p.unusableErr, archive.ErrUnavailable) {
+		return fmt.Errorf("%w; it is also %v", p.unusableErr, err)
+	}
+	return err
 }
 
 // requireNoUnknownRelay prevents a relay with an incomplete configuration from losing the slots that
@@ -109,6 +120,7 @@ func (p *replicator) requireNoOtherDeployment(ctx context.Context, claim publish
 func (p *replicator) finishRebuild() error {
 	p.statistics.Store(&decode.Statistics{})
 	p.unusableErr = nil
+	p.archive.Reset()
 	p.health.corruption.Store(nil)
 	return p.openStore()
 }
@@ -126,9 +138,9 @@ func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, p
 	if err := p.replaceClaim(ctx, previous, claim); err != nil {
 		return err
 	}
-	p.health.setState(protocol.RelayBootstrapping, nil, false)
+	p.health.setState(protocol.RelayBootstrapping, nil, nil)
 	if previous.IsComplete {
-		p.logger.Error("no relay can continue, so all slots are lost", "reason", p.unusableErr)
+		p.logger.Warn("no relay can continue, and no slot retains the change log", "reason", p.unusableErr)
 	}
 	p.logger.Info("loading the publisher's catalog")
 	if err := p.clearData(primary, claim.BootstrapID); err != nil {
@@ -156,7 +168,7 @@ func (p *replicator) replaceClaim(ctx context.Context, previous, next publisher.
 		if err := publisher.RegisterRelay(ctx, conn, p.name); err != nil {
 			return err
 		}
-		return publisher.ReplaceClaim(ctx, conn, previous, next, fmt.Sprintf("no relay has its change log (relay %s: %v)", p.name, p.unusableErr))
+		return publisher.ReplaceClaim(ctx, conn, previous, next, p.describeLoss())
 	})
 }
 
@@ -189,7 +201,7 @@ func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, sourc
 	if source.Status.CheckpointLSN < restartLSN {
 		return fmt.Errorf("%w: relay %s has no checkpoint at or after %s yet", errWaitingForPeer, source.Name, restartLSN)
 	}
-	p.health.setState(protocol.RelayRebuilding, p.unusableErr, p.unusableErr != nil)
+	p.health.setState(protocol.RelayRebuilding, p.unusableErr, p.unusableErr)
 	p.logger.Info("copying the data of a peer", "peer", source.Name, "log_size", source.Status.LogSize, "reason", p.unusableErr)
 	// Data of this bootstrap and history stays until the copy is complete, in case the peer fails.
 	if p.store.GetMetadata().BootstrapID != source.Status.BootstrapID || !p.store.IsFollowing(primary) {

@@ -118,6 +118,9 @@ func (r *relay) addUnrecordedLoss(current slot.Slot) slot.Slot {
 	if former := r.findSoleFormerPrimary(); former != nil && current.IsRetainingLog() {
 		return current.MarkLost(fmt.Sprintf("the only reachable primary is %s, a former primary on %s; %s", former.Host, former.Status.GetRank(), abandonmentNotice), 0)
 	}
+	if loss := r.findUnstoredLoss(); loss != nil && current.IsRetainingLog() {
+		return current.MarkLost(loss.reason, 0)
+	}
 	if reason := r.refusals.findLossReason(current, time.Now()); reason != "" && !r.isServed(current) {
 		return current.MarkLost(reason, 0)
 	}

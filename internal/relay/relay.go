@@ -162,6 +162,7 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	defer r.store.Close()
 	defer r.toastValues.Close()
 	replication := newReplicator(r)
+	defer replication.archive.Reset()
 	maintenance := &maintainer{relay: r}
 	r.logger.Info("relay started", "address", listener.Addr().String(), "data_directory", r.settings.DataDirectory)
 
@@ -178,6 +179,7 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	repeat(registrationInterval, "register on the publisher", (&registrar{relay: r}).renewRegistration)
 	repeat(pollInterval, "supervise the streams", r.supervisor.superviseStreams)
 	repeat(pollInterval, "make progress", (&progressMonitor{relay: r}).checkProgress)
+	repeat(pollInterval, "test restore_command", (&archiveProber{relay: r}).probeArchive)
 	repeat(scrubInterval, "verify the change log", maintenance.scrubLog)
 	repeat(pollInterval, "enforce the revocations", func(context.Context) error {
 		return listener.closeRevokedConnections(startConfig.CredentialsDirectory)

@@ -17,6 +17,7 @@ import (
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/builtin"
+	"pgfanout/internal/relay/archive"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/ingest"
@@ -49,7 +50,8 @@ type replicator struct {
 	openedAt time.Time
 	// syncUntilLSN is the obsoleteLSN for which reopenStore has last discarded the log's end on a full disk.
 	syncUntilLSN pg.LSN
-	// unusableErr is why the data must be rebuilt, or nil.
+	archive      *archive.Archive // nil without restore_command
+	// unusableErr is why the data must be rebuilt, or nil. Each attempt tests again whether WAL is missing.
 	unusableErr  error
 	nextRepairAt atomic.Pointer[time.Time] // see repairRetryInterval
 }
@@ -57,6 +59,10 @@ type replicator struct {
 // newReplicator opens the store, so that appliers are served before the publisher is reached.
 func newReplicator(r *relay) *replicator {
 	p := &replicator{relay: r}
+	p.archive = archive.New(archive.Options{
+		Command: archive.Command(r.settings.RestoreCommand), TrustedLSN: r.settings.TrustedArchiveLSN, Directory: r.getArchiveDirectory(), Logger: r.logger,
+		OnProgress: func(activity string) { r.health.setState(protocol.RelayRestoring, errors.New(activity), nil) },
+	})
 	p.recordError(p.openStore())
 	return p
 }
@@ -94,11 +100,11 @@ func (p *replicator) recordError(err error) {
 	}
 	switch {
 	case err == nil || errors.Is(err, datastore.ErrEmpty):
-		p.health.setState(protocol.RelayStarting, nil, p.unusableErr != nil)
+		p.health.setState(protocol.RelayStarting, nil, p.unusableErr)
 	case errors.Is(err, errWaitingForPeer):
-		p.health.setState(protocol.RelayRebuilding, err, p.unusableErr != nil)
+		p.health.setState(protocol.RelayRebuilding, err, p.unusableErr)
 	default:
-		p.health.setState(protocol.RelayStalled, err, p.unusableErr != nil)
+		p.health.setState(protocol.RelayStalled, err, p.unusableErr)
 	}
 }
 
@@ -137,6 +143,9 @@ func (p *replicator) isDiskFull() bool {
 
 // attemptReplication makes one attempt, and returns nil only after it has replaced the relay's data.
 func (p *replicator) attemptReplication(ctx context.Context) error {
+	if isMissingWAL(p.unusableErr) && p.store.GetDecoder() != nil {
+		p.unusableErr = nil
+	}
 	var storeErr error
 	if p.storeErr != nil && p.unusableErr == nil {
 		storeErr = p.reopenStore()
@@ -164,20 +173,39 @@ func (p *replicator) attemptReplication(ctx context.Context) error {
 		p.store.Close()
 		return fmt.Errorf("%w: the publisher does not record the bootstrap from which it descends", datastore.ErrUnusable)
 	}
-	if err := p.followPrimary(ctx, primary); errors.Is(err, datastore.ErrUnusable) {
-		return err
-	} else if err != nil || storeErr != nil {
+	switch err = p.followPrimary(ctx, primary); {
+	case errors.Is(err, datastore.ErrUnusable) || isMissingWAL(err):
+	case err != nil || storeErr != nil:
 		return cmp.Or(storeErr, err)
-	}
-	if p.canRepairLog(primary) {
+	case p.canRepairLog(primary):
 		return p.repairLog(ctx, primary)
+	default:
+		err = p.ingestWAL(ctx, inspected)
 	}
-	return p.ingestWAL(ctx, inspected)
+	if !isMissingWAL(err) || ingest.IsStoreError(err) {
+		return err
+	}
+	p.unusableErr = err
+	if inspected.warning != nil {
+		return errors.Join(err, inspected.warning) // a new log needs the correct settings
+	}
+	return p.rebuildData(ctx, primary, claim)
+}
+
+// isMissingWAL reports whether err is a gap in the WAL, which leaves the relay's data intact.
+func isMissingWAL(err error) bool {
+	return errors.Is(err, datastore.ErrRemovedWAL) || errors.Is(err, archive.ErrUnavailable)
 }
 
 // followPrimary removes the data that is not part of the primary's WAL.
 func (p *replicator) followPrimary(ctx context.Context, primary hosts.Primary) error {
-	forkLSN, err := p.store.FindFork(primary, func(expected wal.Fingerprint) (bool, error) { return ingest.MatchFingerprint(ctx, primary, expected) })
+	ctx, stop := p.watchPrimary(ctx, primary, func() error { return nil })
+	defer stop()
+	options := ingest.Options{Store: p.store, Primary: primary, Archive: p.archive}
+	forkLSN, err := p.store.FindFork(primary, func(expected wal.Fingerprint) (bool, error) { return ingest.MatchFingerprint(ctx, options, expected) })
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
 	if err == nil {
 		err = p.discardToastValues(primary, min(forkLSN, p.store.GetLog().GetEnd().LSN))
 	}
@@ -282,23 +310,25 @@ func (p *replicator) ingestWAL(ctx context.Context, inspected inspection) error 
 	defer stop()
 	defer p.collectToastValues(ctx, primary)()
 	err := ingest.Run(ctx, ingest.Options{
-		Store: p.store, Hosts: p.hosts, Primary: primary, CountStreams: p.streams.countStreams, SyncUntilLSN: p.syncUntilLSN,
+		Store: p.store, Hosts: p.hosts, Primary: primary, Archive: p.archive, CountStreams: p.streams.countStreams, SyncUntilLSN: p.syncUntilLSN,
 		OwnFileNodes: inspected.ownFileNodes, OnActivity: p.slots.RecordActivity, OnProgress: func(lsn pg.LSN) { p.decodedLSN.Store(uint64(lsn)) },
 		OnStart: func() {
-			p.health.setState(protocol.RelayStreaming, inspected.warning, false)
+			p.archive.Reset()
+			p.health.setState(protocol.RelayStreaming, inspected.warning, nil)
 			p.logger.Info("receiving WAL", "host", primary.Host.String(), "timeline", primary.Status.Timeline, "lsn", p.store.GetLog().GetEnd().LSN)
 		},
 		OnStall: func(cause error) {
 			if cause == nil {
-				p.health.setState(protocol.RelayStreaming, inspected.warning, false)
+				p.health.setState(protocol.RelayStreaming, inspected.warning, nil)
 			} else {
-				p.health.setState(protocol.RelayStalled, cause, false)
+				p.health.setState(protocol.RelayStalled, cause, nil)
 				p.logger.Warn("withholding WAL", "cause", cause)
 			}
 		},
 		OnStatistics: func(statistics decode.Statistics) { p.statistics.Store(&statistics) },
 	})
-	if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedFile) {
+	// The next attempt reads the archive, from the start of a record.
+	if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedFile) && p.archive == nil {
 		return datastore.NewRemovedWALError(err)
 	}
 	if errors.Is(err, wal.ErrInvalid) {

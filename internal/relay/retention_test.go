@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -79,7 +80,11 @@ func TestLostDataOfOnlyRelayLosesSlots(t *testing.T) {
 			top.Relays[0].Kill()
 			destroy(t, top)
 			requireNoError(t, top.Relays[0].Start())
-			requireLost(t, top, top.Subscribers[0], "no relay")
+			if name == "corrupt segment" {
+				requireLost(t, top, top.Subscribers[0], "no relay")
+			} else {
+				requireUnstoredLoss(t, top, top.Subscribers[0], "no relay has its change log")
+			}
 			resyncSubscriber(t, top, top.Subscribers[0])
 		})
 	}
@@ -87,14 +92,32 @@ func TestLostDataOfOnlyRelayLosesSlots(t *testing.T) {
 
 func TestLossIsReportedWhileBootstrapWaits(t *testing.T) {
 	t.Parallel()
-	top := topology.StartForTest(t, newItemOptions("copy"))
+	top := topology.StartForTest(t, newItemOptions("copy", "first"))
+	waitForConfirmation(t, top, top.Subscribers[0])
 	top.Relays[0].Kill()
 	requireNoError(t, os.RemoveAll(top.Relays[0].DataDirectory))
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item DEFAULT VALUES; PREPARE TRANSACTION 'pending'")
 	requireNoError(t, top.Relays[0].Start())
+	requireUnstoredLoss(t, top, top.Subscribers[0], "no relay has its change log")
+	top.MustRunCommand(t, "resync", "first")
 	requireLost(t, top, top.Subscribers[0], "no relay")
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'pending'")
 	resyncSubscriber(t, top, top.Subscribers[0])
+}
+
+func TestRelayThatStartsWithoutItsVolumeKeepsSlots(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	relay := top.Relays[0]
+	waitForConfirmation(t, top, top.Subscribers[0])
+	relay.Kill()
+	insertItems(t, top.Publisher, 1)
+	requireNoError(t, errors.Join(os.Rename(relay.DataDirectory, relay.DataDirectory+".volume"), relay.Start()))
+	requireUnstoredLoss(t, top, top.Subscribers[0], "no relay has its change log")
+	relay.Kill()
+	requireNoError(t, errors.Join(os.RemoveAll(relay.DataDirectory), os.Rename(relay.DataDirectory+".volume", relay.DataDirectory), relay.Start()))
+	top.RequireConverged(t)
+	requireFirstGeneration(t, top, top.Subscribers...)
 }
 
 func TestLoweredWALLevelLosesSlots(t *testing.T) {

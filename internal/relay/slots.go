@@ -66,6 +66,9 @@ func (a slotAdministrator) resetSlot(ctx context.Context, request *protocol.Rese
 	if err := a.choosePrimary(ctx, request, sender); err != nil {
 		return err
 	}
+	if err := a.abandonSlots(ctx, sender); err != nil {
+		return err
+	}
 	next, err := a.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) {
 		current.Publications = subscription.Publications
 		return current.Reset(time.Now()), nil

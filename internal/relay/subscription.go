@@ -151,7 +151,7 @@ func (s *subscriptionStream) createSlot(ctx context.Context) error {
 		if err != nil {
 			return current, err
 		}
-		return next, oldestActiveErr
+		return next, cmp.Or(s.checkLogContinues(), oldestActiveErr)
 	})
 	s.generation = created.Generation
 	return err

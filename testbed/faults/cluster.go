@@ -73,7 +73,7 @@ func createCluster(ctx context.Context, options Options) (_ *cluster, err error)
 		Schema:           commonSQL + history.GetSchema(history.PublicationAll),
 		PublisherSQL:     c.freight.Seed + c.freight.Publications + history.PublisherSQL,
 		RelayKeys:        topology.Keys{"segment_size": "128KiB", "buffer_size": "1MiB"},
-		PublisherOptions: getServerOptions(options.PublisherVersion, "512MB"),
+		PublisherOptions: getPublisherOptions(options.PublisherVersion),
 		// A resync can write WAL faster than the recorder reads it.
 		SubscriberOptions: getServerOptions(options.SubscriberVersion, "8GB"),
 	}

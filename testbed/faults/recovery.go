@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"pgfanout/internal/base/pg"
@@ -188,7 +189,8 @@ func (c *campaign) handleLoss(ctx context.Context, index int, subscription topol
 		return fmt.Errorf("%w: the slot was lost without cause: %+v\n%s", errFatal, subscription, subscriber.Applier.ReadLogTail())
 	case subscription.State != "lost" || subscription.Error == "":
 		return fmt.Errorf("the applier has exited, but the status has no loss with a reason: %+v", subscription)
-	case subscriber.Applier.IsRunning():
+	// The applier waits while an operator could still save its slot.
+	case subscriber.Applier.IsRunning() && !strings.Contains(subscription.Error, "nothing is discarded yet"):
 		return fmt.Errorf("the applier of a lost slot is still running: %+v", subscription)
 	}
 	c.logf("  %s is lost: %s", subscriber.Name, subscription.Error)

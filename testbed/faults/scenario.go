@@ -34,6 +34,7 @@ var scenarioInjections = []injection{
 	{"restore-publisher", 2, (*actor).restorePublisher},
 	{"corrupt-relay-files", 2, (*actor).corruptRelayFiles},
 	{"erase-relay-disk", 1, (*actor).eraseRelayDisk},
+	{"outlast-retained-wal", 2, (*actor).outlastRetainedWAL},
 	{"restore-relay-disk", 1, (*actor).restoreRelayDisk},
 }
 

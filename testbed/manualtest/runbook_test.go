@@ -60,11 +60,12 @@ var scenarios = map[string]func(*scenario) []string{
 		}
 		return []string{"ALTER TABLE", "applied "}
 	},
-	"Lost slot":           (*scenario).loseSlot,
-	"Schema change":       func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
-	"Applier loss":        (*scenario).prepareApplierLoss,
-	"Subscriber failover": (*scenario).prepareSubscriberFailover,
-	"Publisher failover":  (*scenario).prepareFailover,
+	"Long outage of all relays": (*scenario).outlastRetainedWAL,
+	"Lost slot":                 (*scenario).loseSlot,
+	"Schema change":             func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
+	"Applier loss":              (*scenario).prepareApplierLoss,
+	"Subscriber failover":       (*scenario).prepareSubscriberFailover,
+	"Publisher failover":        (*scenario).prepareFailover,
 	"Replacing a credential": func(s *scenario) []string {
 		s.top.Keys = topology.Keys{"credentials_directory": "credentials"}
 		topology.RequireNoError(s.t, s.top.WriteConfig())

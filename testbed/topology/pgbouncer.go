@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 )
@@ -13,7 +12,7 @@ import (
 // StartPgBouncer starts PgBouncer in front of a database and returns the DSN through it. settings are
 // lines of its configuration file.
 func (t *Topology) StartPgBouncer(ctx context.Context, database Database, settings ...string) (string, error) {
-	binary, libraryPath, err := findPgBouncer()
+	binary, libraryPath, err := FindProgram("pgbouncer")
 	if err != nil {
 		return "", err
 	}
@@ -47,20 +46,4 @@ func (t *Topology) StartPgBouncer(ctx context.Context, database Database, settin
 		_, err := QueryValue[int](ctx, dsn, "SELECT 1")
 		return err
 	})
-}
-
-// findPgBouncer returns the binary, and the directories of the libraries that scripts/install-pgbouncer has unpacked.
-func findPgBouncer() (binary, libraryPath string, err error) {
-	moduleDirectory, err := findModuleDirectory()
-	if err != nil {
-		return "", "", err
-	}
-	root := filepath.Join(moduleDirectory, "bin", "pgbouncer", "usr")
-	for _, candidate := range []string{"pgbouncer", "/usr/sbin/pgbouncer", filepath.Join(root, "sbin", "pgbouncer")} {
-		if path, err := exec.LookPath(candidate); err == nil {
-			directories, err := filepath.Glob(filepath.Join(root, "lib", "*"))
-			return path, strings.Join(directories, ":"), err
-		}
-	}
-	return "", "", fmt.Errorf("find pgbouncer: %w; run scripts/install-pgbouncer", exec.ErrNotFound)
 }

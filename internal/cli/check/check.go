@@ -63,7 +63,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) []Finding {
 	c.checkSubject("publisher", func() (string, error) { return c.checkPublisher(ctx) })
 	for index := range cfg.Relays {
 		relay := &cfg.Relays[index]
-		c.checkSubject("relay "+relay.Name, func() (string, error) { return c.checkRelay(relay) })
+		c.checkSubject("relay "+relay.Name, func() (string, error) { return c.checkRelay(ctx, relay) })
 	}
 	if c.publisher == nil {
 		return c.findings
@@ -122,6 +122,9 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 	if err := c.checkPhysicalSlots(ctx, conn); err != nil {
 		return "", err
 	}
+	if err := c.checkArchive(ctx, conn); err != nil {
+		return "", err
+	}
 	if err := c.checkReplicationAccess(ctx, conn); err != nil {
 		return "", err
 	}
@@ -143,7 +146,7 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 }
 
 // checkRelay examines the data directory of a relay that runs on this machine.
-func (c *checker) checkRelay(relay *config.Relay) (summary string, err error) {
+func (c *checker) checkRelay(ctx context.Context, relay *config.Relay) (summary string, err error) {
 	if relay.Machine != "" || !config.IsLoopbackAddress(relay.Address) {
 		return "listens at " + relay.Address + "; its data_directory is not examined from here", nil
 	}
@@ -161,5 +164,5 @@ func (c *checker) checkRelay(relay *config.Relay) (summary string, err error) {
 			fmt.Sprintf("run check as the relay's user, or create %s with that user as its owner", relay.DataDirectory))
 		return "", nil
 	}
-	return "stores its change log in " + relay.DataDirectory, datastore.CheckOwnership(vfs.OS, relay.DataDirectory)
+	return "stores its change log in " + relay.DataDirectory, errors.Join(datastore.CheckOwnership(vfs.OS, relay.DataDirectory), c.checkRestoreCommand(ctx, relay))
 }

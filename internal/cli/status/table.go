@@ -37,6 +37,9 @@ func (r *Report) FormatTable() string {
 		if relay.State != protocol.RelayStreaming && relay.Error != "" {
 			fmt.Fprintf(&text, "\n%s is %s: %s\n", relay.Name, relay.State, relay.Error)
 		}
+		if relay.ArchiveError != "" {
+			fmt.Fprintf(&text, "\n%s cannot read the archive, which it needs after a long outage: %s; its log has the details\n", relay.Name, relay.ArchiveError)
+		}
 		if relay.State == RelayUnreachable {
 			fmt.Fprintf(&text, "  pgfanout relay %s  # or `pgfanout up`, if it is not running\n", relay.Name)
 		}

@@ -17,9 +17,12 @@ import (
 // noFork is the fork of data that the primary's WAL contains entirely.
 const noFork pg.LSN = math.MaxUint64
 
-// NewRemovedWALError returns an ErrUnusable for the publisher's report of a missing WAL segment.
+// ErrRemovedWAL reports that the data cannot continue while the publisher lacks a segment.
+var ErrRemovedWAL = errors.New("the publisher has removed WAL that it needs, or descends from a later base backup")
+
+// NewRemovedWALError returns an ErrRemovedWAL for the publisher's report of a missing WAL segment.
 func NewRemovedWALError(cause error) error {
-	return fmt.Errorf("%w: the publisher has removed WAL that it needs, or descends from a later base backup; check max_slot_wal_keep_size, and ignore_slots under Patroni: %w", ErrUnusable, cause)
+	return fmt.Errorf("%w; check max_slot_wal_keep_size, and ignore_slots under Patroni: %w", ErrRemovedWAL, cause)
 }
 
 // FindFork returns the position up to which the data is known to be part of the WAL of primary.

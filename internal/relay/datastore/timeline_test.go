@@ -34,7 +34,7 @@ func TestLogIsFollowedOnlyAsFarAsAFingerprintProves(t *testing.T) {
 		"no fingerprint":                  {incarnation: earlier},
 		"no fingerprint, same server":     {incarnation: primary.Status.GetIncarnation(), expectedLSN: noFork},
 		"no fingerprint, release 0.1.0":   {expectedLSN: noFork},
-		"removed first segment":           {incarnation: earlier, fingerprints: removed, expectedErr: ErrUnusable},
+		"removed first segment":           {incarnation: earlier, fingerprints: removed, expectedErr: ErrRemovedWAL},
 		"removed segment, same server":    {incarnation: primary.Status.GetIncarnation(), fingerprints: removed, expectedLSN: noFork},
 		"only the start of the bootstrap": {incarnation: earlier, fingerprints: []wal.Fingerprint{{StartLSN: 100, EndLSN: 100}}, expectedLSN: 100},
 	} {

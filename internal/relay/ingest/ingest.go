@@ -17,6 +17,7 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/decode"
 	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/relay/archive"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 )
@@ -58,6 +59,7 @@ type Options struct {
 	Store   *datastore.Store // open, and following the history of Primary
 	Hosts   *hosts.Monitor
 	Primary hosts.Primary
+	Archive *archive.Archive // nil without restore_command
 	// CountStreams returns the number of subscriptions that are being served.
 	CountStreams func() int
 	// SyncUntilLSN is the position up to which the log is synced after each batch, so that it can be deleted if it fills the disk.

@@ -9,11 +9,11 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/wal"
-	"pgfanout/internal/relay/hosts"
 )
 
-// MatchFingerprint reports whether the WAL of primary has the records of expected.
-func MatchFingerprint(ctx context.Context, primary hosts.Primary, expected wal.Fingerprint) (bool, error) {
+// MatchFingerprint reports whether the WAL of options.Primary has the records of expected. It also uses the Store and the Archive of options.
+func MatchFingerprint(ctx context.Context, options Options, expected wal.Fingerprint) (bool, error) {
+	primary := options.Primary
 	status := primary.Status
 	if expected.EndLSN > status.FlushLSN {
 		return false, nil
@@ -23,7 +23,9 @@ func MatchFingerprint(ctx context.Context, primary hosts.Primary, expected wal.F
 	if err != nil {
 		return false, err
 	}
-	source := newReceiver(Options{Primary: primary, CountStreams: func() int { return 0 }}, expected.StartLSN)
+	options.CountStreams = func() int { return 0 }
+	source := newReceiver(options, expected.StartLSN)
+	source.stopLSN = expected.EndLSN
 	ctx, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()

@@ -22,7 +22,7 @@ if [ "${VARIANT:-}" = child ]; then
   stop_applier
   set_up_publisher "$exchange_sql"
   restore_publisher
-  wait_until 40 is_relay_streaming && run_command resync s || fail_setup resync
+  wait_until 40 is_ready_for_resync && run_command resync s || fail_setup resync
   start_applier
 else
   set_up_publisher "ALTER PUBLICATION p SET TABLE other" "$exchange_sql" "ALTER PUBLICATION p SET TABLE member"

@@ -26,7 +26,7 @@ case $scenario in
     "$PG_BIN/pg_dump" -f dump.sql "$(format_dsn "$PUBLISHER_PORT")" && run_pg_ctl publisher stop && rm -rf publisher relay || fail_setup "dump the publisher"
     start_server publisher "$PUBLISHER_PORT"
     set_up_publisher <dump.sql >/dev/null
-    start_relay; wait_until 30 is_relay_streaming || fail_setup "start the relay" ;;
+    start_relay; wait_until 30 is_ready_for_resync || fail_setup "start the relay" ;;
   leaves) set_up_publisher "ALTER PUBLICATION p SET (publish_via_partition_root = false)" ;;
   key) set_up_publisher "ALTER TABLE parcel DROP id, ADD id int PRIMARY KEY DEFAULT 1" ;;
 esac

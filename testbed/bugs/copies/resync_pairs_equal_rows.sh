@@ -15,7 +15,7 @@ stop_applier
 set_up_publisher "UPDATE seat SET id = -id" "UPDATE seat SET id = 3 + id"
 if [ "${VARIANT:-}" = lost ] && ! is_control; then
   stop_relay; rm -rf relay; start_relay
-  wait_until 30 is_relay_streaming || fail_setup "the new relay"
+  wait_until 30 has_state lost || fail_setup "the new relay"
 fi
 is_control || "$PGFANOUT" resync s >resync.log 2>&1 || fail_setup "pgfanout resync"
 start_applier

@@ -1,0 +1,46 @@
+package wal
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"pgfanout/internal/base/pg"
+)
+
+// CheckSegmentHeader returns an error unless page is the first of the cluster's segment at lsn.
+func (c Cluster) CheckSegmentHeader(timeline pg.TimelineID, lsn pg.LSN, page []byte) error {
+	reader, err := NewReader(c, Cursor{Timeline: timeline, LSN: lsn})
+	if err != nil {
+		return err
+	}
+	header := slices.Clone(page[:longPageHeaderSize])
+	header[2] &^= pageIsContinuation // the previous segment is unknown
+	return reader.checkPageHeader(lsn, header)
+}
+
+// ParseRestart returns the time of a record after which a copy of the data directory can have written other WAL: a shutdown
+// checkpoint, which also ends crash recovery, or the end-of-recovery record of a promotion.
+func (r *Record) ParseRestart() (restartTime time.Time, isRestart bool) {
+	switch {
+	case r.ResourceManager != ManagerXLOG:
+	case r.GetOpcode() == OpcodeEndOfRecovery && len(r.MainData) >= 8:
+		return pg.Timestamp(binary.LittleEndian.Uint64(r.MainData)).ToTime(), true
+	case r.GetOpcode() == OpcodeShutdownCheckpoint && len(r.MainData) >= checkpointTailSize:
+		return time.Unix(int64(binary.LittleEndian.Uint64(r.MainData[len(r.MainData)-checkpointTailSize:])), 0), true
+	}
+	return time.Time{}, false
+}
+
+// checkpointTailSize is the size of CheckPoint from its field time, which three XIDs and padding follow.
+const checkpointTailSize = 24
+
+// IsLocalCommit reports whether the record commits a transaction without a replication origin. Only then is its time
+// that of pg_xact_commit_timestamp.
+func (r *Record) IsLocalCommit() bool {
+	const sectionOrigin = 0x20
+	if r.ResourceManager != ManagerTransaction || r.GetOpcode() != OpcodeCommit && r.GetOpcode() != OpcodeCommitPrepared {
+		return false
+	}
+	return r.Info&outcomeHasSections == 0 || len(r.MainData) >= 12 && binary.LittleEndian.Uint32(r.MainData[8:])&sectionOrigin == 0
+}
