@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,7 +19,7 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench [SCENARIO | GROUP | PATTERN | all]...",
 		Short: "Measure pgfanout and built-in logical replication on the same servers",
 		Long: "Measure pgfanout and PostgreSQL 18's built-in logical replication on the same servers, and\n" +
-			"compare every subscriber with its slice. The default is the group \"" + bench.DefaultGroup + "\" and the suites of\n" +
+			"compare every subscriber with its slice. The default is the groups " + strings.Join(bench.DefaultGroups, ", ") + " and the suites of\n" +
 			"workloads. The last line of the output starts with SUMMARY. Files are created in $TMPDIR.\n\nScenarios and their groups:\n" + bench.DescribeScenarios(),
 		Example: "  testbed bench\n" +
 			"  testbed bench 'catchup-*' --scale 0.2\n" +
@@ -26,10 +28,13 @@ func newBenchCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			options.Scenarios = arguments
 			if len(arguments) == 0 {
-				options.Scenarios = append([]string{bench.DefaultGroup}, workload.ListSuiteNames()...)
+				options.Scenarios = slices.Concat(bench.DefaultGroups, workload.ListSuiteNames())
 			}
 			if options.Scale <= 0 || options.RepeatCount < 1 || options.Rate <= 0 {
 				return errors.New("--scale, --repeat and --rate must be positive")
+			}
+			if options.CoreCount < 0 || options.InDoubtCount < 0 {
+				return errors.New("--cores and --in-doubt must not be negative")
 			}
 			for _, specification := range specifications {
 				contender, err := bench.ParseContender(specification, subscriptionKeys)
@@ -52,6 +57,9 @@ func newBenchCommand() *cobra.Command {
 		"`[PATH][,KEY=VALUE...]` of a contender, repeatable, the oldest release first; KEY is a subscription key, or in upper case an environment variable")
 	flags.StringArrayVar(&options.SuiteDirectories, "suite", nil, "`DIRECTORY` of a further suite of workloads, which becomes a group with its base name; repeatable")
 	flags.DurationVar(&options.FlushDelay, "flush-delay", 0, "time added to each flush of a subscriber; requires a C compiler")
+	flags.BoolVar(&options.HasSuperuserTables, "superuser-tables", false, "leave the workload's objects to the superuser instead of an ordinary role")
+	flags.IntVar(&options.CoreCount, "cores", 0, "number of cores for all processes, except while they write a backlog (default: 8 in the groups peak, relay and behind, otherwise all)")
+	flags.IntVar(&options.InDoubtCount, "in-doubt", 5000, "transactions that stay prepared in the scenario in-doubt")
 	flags.BoolVar(&options.SkipBuiltIn, "skip-built-in", false, "do not measure built-in replication")
 	flags.StringArrayVar(&subscriptionKeys, "subscription-key", nil, "`KEY=VALUE` for every pgfanout subscription, repeatable")
 	flags.StringArrayVar(&relayKeys, "relay-key", nil, "`KEY=VALUE` for the relay, repeatable")

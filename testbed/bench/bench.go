@@ -1,5 +1,6 @@
 // Package bench measures pgfanout and PostgreSQL's built-in logical replication in one run, on the
-// same servers, with fsync on, and compares every subscriber with its slice afterwards.
+// same servers, and compares every subscriber with its slice afterwards. The default is a production setup:
+// tables of an ordinary role, fsync on, default autovacuum, and subscribers with archive_mode.
 //
 // A contender is built-in replication or one pgfanout binary with its settings. A scenario creates a
 // deployment (a new publisher database, with a relay) and, for each contender and repetition, a
@@ -8,6 +9,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +35,12 @@ type Options struct {
 	RelayKeys   topology.Keys
 	// PublisherSettings and SubscriberSettings override settings of the servers.
 	PublisherSettings, SubscriberSettings map[string]string
+	// HasSuperuserTables leaves the workload's objects to the superuser instead of an ordinary role.
+	HasSuperuserTables bool
+	// CoreCount, if not 0, replaces each scenario's number of cores.
+	CoreCount int
+	// InDoubtCount is the number of transactions that in-doubt keeps prepared.
+	InDoubtCount int
 	// FlushDelay is added to each flush of a subscriber.
 	FlushDelay time.Duration
 	// ConnectionCount is the number of the load's workers.
@@ -67,6 +75,7 @@ type Options struct {
 type runner struct {
 	Options
 	cluster *cluster
+	cores   *coreLimit
 	report  report
 
 	scenarioName string
@@ -84,6 +93,9 @@ func Run(ctx context.Context, options Options) error {
 	if err := r.resolveContenders(); err != nil {
 		return err
 	}
+	if r.cores, err = newCoreLimit(); err != nil {
+		return err
+	}
 	r.cluster = &cluster{options: &r.Options}
 	startTime := time.Now()
 	var errs []error
@@ -91,7 +103,11 @@ func Run(ctx context.Context, options Options) error {
 		r.scenarioName = scenario.name
 		r.isKept = r.Keep && index == len(selected)-1
 		scenarioCtx, cancel := context.WithTimeout(ctx, r.Timeout*time.Duration(r.RepeatCount))
-		err := scenario.run(scenarioCtx, r)
+		err := r.cores.selectCores(cmp.Or(r.CoreCount, defaultCoreCounts[scenario.group]))
+		if err == nil {
+			r.logf("%d cores", r.cores.selected.Count())
+			err = scenario.run(scenarioCtx, r)
+		}
 		cancel()
 		if err != nil {
 			errs = append(errs, fmt.Errorf("scenario %s: %w", scenario.name, err))
@@ -113,7 +129,7 @@ func Run(ctx context.Context, options Options) error {
 		r.deployment.printAddresses()
 		<-ctx.Done()
 	}
-	return errors.Join(append(errs, r.close())...)
+	return errors.Join(append(errs, r.close(), r.cores.selectCores(0))...)
 }
 
 // close removes all processes and files. The next deployment starts new servers.
@@ -153,6 +169,14 @@ func (r *runner) scaleDuration(duration time.Duration) time.Duration {
 
 // listTurns returns the contenders in the order in which they are timed.
 func (r *runner) listTurns() []Contender { return slices.Repeat(r.Contenders, r.RepeatCount) }
+
+// listSetContenders returns the contender of each turn. A kept run has one more replica set, for manual use.
+func (r *runner) listSetContenders() []Contender {
+	if r.isKept {
+		return append(r.listTurns(), r.Contenders[0])
+	}
+	return r.listTurns()
+}
 
 func selectScenarios(patterns, suiteDirectories []string) ([]scenario, error) {
 	scenarios, err := listScenarios(suiteDirectories)

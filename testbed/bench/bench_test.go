@@ -3,6 +3,8 @@ package bench
 import (
 	"io"
 	"reflect"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +24,27 @@ func TestRunReportsBothContenders(t *testing.T) {
 		if !strings.Contains(output.String(), expected) {
 			t.Errorf("expected %q in:\n%s", expected, output.String())
 		}
+	}
+}
+
+func TestInDoubtAndRelayScenariosVerifyTheirSubscribers(t *testing.T) {
+	pgserver.AcquirePermit(t)
+	var output strings.Builder
+	topology.RequireNoError(t, Run(t.Context(), Options{
+		Scenarios: []string{"in-doubt", "ingest-toast", "behind-prepare"}, Contenders: []Contender{{Name: "pgfanout"}}, SkipBuiltIn: true,
+		Scale: 0.001, InDoubtCount: 50, RepeatCount: 1, CoreCount: runtime.NumCPU(), Timeout: 10 * time.Minute, Output: &output, Progress: io.Discard,
+	}))
+	for _, expected := range []string{"SUMMARY verified=true", "in-doubt-slowest.pgfanout=", "ingest-toast-multiple.pgfanout=", "behind-prepare.pgfanout="} {
+		if !strings.Contains(output.String(), expected) {
+			t.Errorf("expected %q in:\n%s", expected, output.String())
+		}
+	}
+}
+
+func TestListIntervalRates(t *testing.T) {
+	samples := []progressSample{{0, 0}, {time.Second, 100}, {3 * time.Second, 900}, {5 * time.Second, 900}, {7 * time.Second, 1000}}
+	if actual, expected := listIntervalRates(samples), []float64{200, 25}; !slices.Equal(actual, expected) {
+		t.Errorf("expected %v, actual %v", expected, actual)
 	}
 }
 

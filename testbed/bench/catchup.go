@@ -15,9 +15,6 @@ import (
 	"pgfanout/testbed/topology"
 )
 
-// longPrepareCommitCount is five minutes at 40,000 transactions a second.
-const longPrepareCommitCount = 12_000_000
-
 var (
 	decodeRate = measure{key: "decode", title: "Decode: relay start to durable change log", unit: "txn/s", limit: 1_000_000}
 	decodeCost = measure{key: "decode-cpu", title: "Decode: per CPU second of the relay, or of one walsender", unit: "txn/s"}
@@ -35,14 +32,11 @@ type catchUp struct {
 	targetRatio      float64
 	// isDecodeMeasured keeps the relay stopped while the backlog is written, and then times it.
 	isDecodeMeasured bool
-	// hasLongPrepares keeps maxDelayedCount transactions prepared for longPrepareCommitCount commits each, or
-	// until the end of the backlog.
-	hasLongPrepares bool
+	// startCondition, if not nil, establishes a condition that lasts for the timed interval, until the call of stop.
+	startCondition func(context.Context, *replicaSet) (stop func() error, err error)
 	// largeRowCount is the size of each of largeCount additional freight transactions.
 	largeRowCount int64
 	largeCount    int
-	// concurrentLoadShare is the fraction of Options.Rate that the publisher commits meanwhile.
-	concurrentLoadShare float64
 	// suiteName, if not empty, names the geometric mean that includes the result.
 	suiteName string
 }
@@ -79,18 +73,12 @@ func (c catchUp) run(ctx context.Context, r *runner) (err error) {
 	return nil
 }
 
-// addStoppedSets returns a current, stopped replica set for each turn. A kept run gets one more,
-// for manual use.
+// addStoppedSets returns a current, stopped replica set for each turn.
 func (d *deployment) addStoppedSets(ctx context.Context) ([]*replicaSet, error) {
 	if err := d.addRelays(); err != nil {
 		return nil, err
 	}
-	turns := d.runner.listTurns()
-	contenders := turns
-	if d.runner.isKept {
-		contenders = append(contenders, turns[0])
-	}
-	for _, contender := range contenders {
+	for _, contender := range d.runner.listSetContenders() {
 		if _, err := d.addReplicaSet(ctx, contender); err != nil {
 			return nil, err
 		}
@@ -106,7 +94,7 @@ func (d *deployment) addStoppedSets(ctx context.Context) ([]*replicaSet, error) 
 			return nil, err
 		}
 	}
-	return d.sets[:len(turns)], nil
+	return d.sets[:len(d.runner.listTurns())], nil
 }
 
 func (c catchUp) writeBacklog(ctx context.Context, d *deployment) (b backlog, err error) {
@@ -124,33 +112,30 @@ func (c catchUp) writeBacklog(ctx context.Context, d *deployment) (b backlog, er
 			}
 		}
 	}
-	b.size, err = c.commitTransactions(ctx, d)
-	if err != nil {
+	if err := r.cores.runUnrestricted(func() (err error) {
+		b.size, err = c.commitTransactions(ctx, d)
+		return err
+	}); err != nil {
 		return b, err
 	}
 	b.lastProbeID, err = probe.Commit(ctx, d.Publisher.GetDSN())
 	if err != nil {
 		return b, err
 	}
-	endLSN, err := d.MarkPosition(ctx)
+	if !c.isDecodeMeasured {
+		return b, d.waitForRelays(ctx)
+	}
 	for _, relay := range d.Relays {
-		if err == nil && c.isDecodeMeasured {
-			err = d.measureDecode(ctx, relay, b.size)
-		} else if err == nil {
-			_, err = d.startRelay(ctx, relay, endLSN)
+		if err := d.measureDecode(ctx, relay, b.size); err != nil {
+			return b, err
 		}
 	}
-	return b, err
+	return b, nil
 }
 
 // commitTransactions returns the size of the backlog.
 func (c catchUp) commitTransactions(ctx context.Context, d *deployment) (float64, error) {
 	r := d.runner
-	if c.hasLongPrepares {
-		if err := d.Publisher.Exec(ctx, d.workload.UnprunedSQL); err != nil {
-			return 0, err
-		}
-	}
 	rowCount := r.scaleCount(c.largeRowCount)
 	size := float64(rowCount * int64(c.largeCount))
 	var group errgroup.Group
@@ -178,14 +163,7 @@ func (c catchUp) commitSmallTransactions(ctx context.Context, d *deployment, tra
 	if c.suiteCase != nil {
 		return d.commitCaseTransactions(ctx, transactionCount)
 	}
-	options := d.getLoadOptions(c.twoPhaseShare)
-	options.TransactionCount = transactionCount
-	if c.hasLongPrepares {
-		options.VerdictDelay = 24 * time.Hour
-		options.VerdictCommitCount = longPrepareCommitCount
-		options.MaxDelayedCount = maxDelayedCount
-	}
-	counts, err := load.Run(ctx, options)
+	counts, err := load.Run(ctx, d.getBacklogOptions(c.twoPhaseShare, transactionCount))
 	d.runner.logf("backlog: %v", counts)
 	return counts.Committed, err
 }
@@ -226,33 +204,40 @@ func (d *deployment) measureDecode(ctx context.Context, relay *topology.Relay, t
 	return nil
 }
 
+// startHalfPeakLoad commits at half of Options.Rate until the call of stop.
+func startHalfPeakLoad(ctx context.Context, set *replicaSet) (stop func() error, err error) {
+	options := set.deployment.getLoadOptions(0.01)
+	options.Rate = set.deployment.runner.Rate / 2
+	generator, err := load.Start(ctx, options)
+	return func() error {
+		_, err := generator.Stop()
+		return err
+	}, err
+}
+
 func (c catchUp) timeSet(ctx context.Context, set *replicaSet, b backlog) error {
-	d := set.deployment
 	r := set.deployment.runner
 	if err := r.cluster.writeCheckpoints(ctx); err != nil {
 		return err
 	}
-	stopLoad := func() (load.Counts, error) { return load.Counts{}, nil }
-	if c.concurrentLoadShare > 0 {
-		options := d.getLoadOptions(c.twoPhaseShare)
-		options.Rate = c.concurrentLoadShare * r.Rate
-		generator, err := load.Start(ctx, options)
-		if err != nil {
+	stopCondition := func() error { return nil }
+	if c.startCondition != nil {
+		var err error
+		if stopCondition, err = c.startCondition(ctx, set); err != nil {
 			return err
 		}
-		stopLoad = generator.Stop
 	}
-	var elapsed time.Duration
-	startTime := time.Now()
+	var elapsed, busyTime time.Duration
+	startBusyTime, startTime := r.cores.readBusyTime(), time.Now()
 	err := set.start(ctx)
 	if err == nil {
 		err = set.profile(ctx, func() error {
-			defer func() { elapsed = time.Since(startTime) }()
+			defer func() { elapsed, busyTime = time.Since(startTime), r.cores.readBusyTime()-startBusyTime }()
 			return set.waitUntilVisible(ctx, b.lastProbeID)
 		})
 	}
-	if _, loadErr := stopLoad(); err != nil || loadErr != nil {
-		return errors.Join(err, loadErr)
+	if err := errors.Join(err, stopCondition()); err != nil {
+		return err
 	}
 	m := measure{key: r.scenarioName, title: c.title, unit: "txn/s", targetRatio: c.targetRatio, suiteName: c.suiteName}
 	if c.transactionCount == 0 {
@@ -262,7 +247,8 @@ func (c catchUp) timeSet(ctx context.Context, set *replicaSet, b backlog) error 
 		m.flushTime = b.flushTime
 		m.rooflineRate = 1 / (c.twoPhaseShare * b.flushTime.Seconds())
 	}
-	message := fmt.Sprintf("%s: %.0f %s in %.3f s", set.contender.Name, b.size/elapsed.Seconds(), m.unit, elapsed.Seconds())
+	message := fmt.Sprintf("%s: %.0f %s in %.3f s, %.1f µs of CPU for each", set.contender.Name, b.size/elapsed.Seconds(), m.unit, elapsed.Seconds(),
+		float64(busyTime.Microseconds())/b.size)
 	if !set.contender.isBuiltIn() {
 		message += fmt.Sprintf(", %.2f s of CPU in the first applier", readCPUTimes(set.replicas[0].Applier.GetPID()).sumSince(nil).Seconds())
 	} else if c.isDecodeMeasured {

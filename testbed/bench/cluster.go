@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -31,10 +33,13 @@ type serverProfile struct {
 	publisherSettings, subscriberSettings map[string]string
 	// flushDelay is added to each flush of a subscriber.
 	flushDelay time.Duration
+	// subscriberWALSize, if not 0, replaces the subscribers' elements of walSizes.
+	subscriberWALSize float64
 }
 
 func (p serverProfile) isEqual(other serverProfile) bool {
-	return p.flushDelay == other.flushDelay && maps.Equal(p.publisherSettings, other.publisherSettings) && maps.Equal(p.subscriberSettings, other.subscriberSettings)
+	return p.flushDelay == other.flushDelay && p.subscriberWALSize == other.subscriberWALSize &&
+		maps.Equal(p.publisherSettings, other.publisherSettings) && maps.Equal(p.subscriberSettings, other.subscriberSettings)
 }
 
 // cluster starts the servers on demand and keeps them for successive scenarios of one profile.
@@ -59,6 +64,12 @@ func getMemorySize() uint64 {
 // describe returns the conditions of the measurements.
 func (c *cluster) describe() string {
 	text := fmt.Sprintf("PostgreSQL %d, fsync=on, %d cores, %d GiB of memory, scale %g", serverVersion, runtime.NumCPU(), getMemorySize()>>30, c.options.Scale)
+	if c.options.HasSuperuserTables {
+		text += ", a superuser's tables"
+	}
+	if c.options.CoreCount > 0 {
+		text += fmt.Sprintf(", restricted to %d cores", c.options.CoreCount)
+	}
 	if len(c.options.PublisherSettings)+len(c.options.SubscriberSettings) > 0 {
 		text += fmt.Sprintf(", overridden on the publisher %v and on the subscribers %v", c.options.PublisherSettings, c.options.SubscriberSettings)
 	}
@@ -93,6 +104,8 @@ func (c *cluster) getSettings(index int, walSize int64) map[string]string {
 		maps.Copy(settings, c.options.PublisherSettings)
 	} else {
 		settings["wal_level"] = "replica"
+		settings["archive_mode"] = "on"
+		settings["archive_command"] = "true"
 		maps.Copy(settings, c.profile.subscriberSettings)
 		maps.Copy(settings, c.options.SubscriberSettings)
 	}
@@ -113,7 +126,11 @@ func (c *cluster) start(ctx context.Context, subscriberCount int, profile server
 			continue
 		}
 		group.Go(func() (err error) {
-			walSize := int64(max(32, walSizes[min(index, len(walSizes)-1)]*c.options.Scale)) << 20
+			unscaledSize := walSizes[min(index, len(walSizes)-1)]
+			if index > 0 {
+				unscaledSize = cmp.Or(profile.subscriberWALSize, unscaledSize)
+			}
+			walSize := int64(max(32, unscaledSize*c.options.Scale)) << 20
 			// Built-in replication names its copy slots after the subscriber's system identifier.
 			options := pgserver.Options{Version: serverVersion, Settings: c.getSettings(index, walSize), NeedsUniqueSystemID: true}
 			if index > 0 {
@@ -123,7 +140,7 @@ func (c *cluster) start(ctx context.Context, subscriberCount int, profile server
 			if err != nil {
 				return err
 			}
-			return c.servers[index].PreallocateWAL(ctx, walSize)
+			return errors.Join(c.servers[index].Exec(ctx, "postgres", "CREATE ROLE application"), c.servers[index].PreallocateWAL(ctx, walSize))
 		})
 	}
 	return group.Wait()
@@ -142,7 +159,12 @@ func (c *cluster) forEachServer(action func(*pgserver.Server) error) error {
 
 // writeCheckpoints gives every timed interval the same start: no dirty buffers, and recycled WAL.
 func (c *cluster) writeCheckpoints(ctx context.Context) error {
-	return c.forEachServer(func(server *pgserver.Server) error { return server.Exec(ctx, "postgres", "CHECKPOINT") })
+	return c.forEachServer(func(server *pgserver.Server) error {
+		if !server.IsRunning() {
+			return nil
+		}
+		return server.Exec(ctx, "postgres", "CHECKPOINT")
+	})
 }
 
 func (c *cluster) close() error {

@@ -22,9 +22,7 @@ func runCopy(ctx context.Context, r *runner) error {
 	if err != nil {
 		return err
 	}
-	options := d.getLoadOptions(0)
-	options.TransactionCount = cmp.Or(r.TransactionCount, r.scaleCount(1_000_000))
-	if _, err := load.Run(ctx, options); err != nil {
+	if _, err := load.Run(ctx, d.getBacklogOptions(0, cmp.Or(r.TransactionCount, r.scaleCount(1_000_000)))); err != nil {
 		return err
 	}
 	rowCount, err := topology.QueryValue[int64](ctx, d.Publisher.GetDSN(),
@@ -86,6 +84,9 @@ func (d *deployment) timeCopies(ctx context.Context, title string, rowCount int6
 	if err := d.Publisher.Exec(ctx, "VACUUM ANALYZE"); err != nil {
 		return err
 	}
+	if err := d.addRelays(); err != nil {
+		return err
+	}
 	for _, contender := range r.listTurns() {
 		if _, err := d.addReplicaSet(ctx, contender); err != nil {
 			return err
@@ -95,7 +96,7 @@ func (d *deployment) timeCopies(ctx context.Context, title string, rowCount int6
 	if err := r.cluster.writeCheckpoints(ctx); err != nil {
 		return err
 	}
-	if _, err := d.startRelay(ctx, d.Relays[0], 0); err != nil {
+	if err := d.startRelays(ctx); err != nil {
 		return err
 	}
 	for _, set := range d.sets {

@@ -22,6 +22,8 @@ type layout struct {
 	// generated, if not nil, does too.
 	generated       *workload.Workload
 	subscriberCount int
+	// hasServerForEachTurn gives the only subscriber of each replica set its own server.
+	hasServerForEachTurn bool
 	// isTwoPhaseOff sets two_phase = false for every contender.
 	isTwoPhaseOff bool
 	// sourceRoundTripTime delays the link to the relay, or to the publisher for built-in replication.
@@ -68,7 +70,13 @@ func (r *runner) deploy(ctx context.Context, l layout, contender Contender) (*de
 	if err != nil {
 		return nil, err
 	}
-	if err := r.cluster.start(ctx, l.subscriberCount, l.serverProfile); err != nil {
+	serverCount := l.subscriberCount
+	if l.hasServerForEachTurn {
+		if serverCount = len(r.listSetContenders()); serverCount > subscriberServerCount {
+			return nil, fmt.Errorf("%d turns: expected at most %d, because each needs a server", serverCount, subscriberServerCount)
+		}
+	}
+	if err := r.cluster.start(ctx, serverCount, l.serverProfile); err != nil {
 		return nil, err
 	}
 	options := topology.NewWorkloadOptions(w, l.subscriberCount)
@@ -89,9 +97,11 @@ func (r *runner) deploy(ctx context.Context, l layout, contender Contender) (*de
 	d.relayBinaries = []string{contender.Binary}
 	r.deployment = d
 	if l.suiteCase != nil {
-		return d, d.createCase(ctx)
+		if err := d.createCase(ctx); err != nil {
+			return nil, err
+		}
 	}
-	return d, nil
+	return d, r.assignOwner(ctx, d.Publisher)
 }
 
 // getLoadOptions returns an unlimited load.
@@ -100,6 +110,14 @@ func (d *deployment) getLoadOptions(twoPhaseShare float64) load.Options {
 		DSN: d.Publisher.GetDSN(), Workload: d.workload, TwoPhaseShare: twoPhaseShare, RollbackShare: 0.05,
 		ConnectionCount: d.runner.ConnectionCount, Seed: uint64(time.Now().UnixNano()),
 	}
+}
+
+// getBacklogOptions returns a load that is not timed, so its commits need not wait for their flushes.
+func (d *deployment) getBacklogOptions(twoPhaseShare float64, transactionCount int64) load.Options {
+	options := d.getLoadOptions(twoPhaseShare)
+	options.DSN += " synchronous_commit=off"
+	options.TransactionCount = transactionCount
+	return options
 }
 
 // startProxy returns a proxy that delays the traffic to an address.

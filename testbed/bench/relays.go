@@ -51,6 +51,17 @@ func (d *deployment) startRelays(ctx context.Context) error {
 	return nil
 }
 
+// waitForRelays waits until every relay has decoded all that the publisher has committed.
+func (d *deployment) waitForRelays(ctx context.Context) error {
+	endLSN, err := d.MarkPosition(ctx)
+	for _, relay := range d.Relays {
+		if err == nil {
+			_, err = d.startRelay(ctx, relay, endLSN)
+		}
+	}
+	return err
+}
+
 func (s *replicaSet) getRelay() *topology.Relay {
 	return s.deployment.Relays[slices.Index(s.deployment.relayBinaries, s.contender.Binary)]
 }
@@ -83,7 +94,7 @@ func (d *deployment) readRelayStatus(ctx context.Context, client *protocol.Clien
 	if err == nil {
 		return status.Relay, nil
 	}
-	if !failure.HasCode(err, failure.CodeFormatMismatch) {
+	if !failure.HasCode(err, failure.CodeFormatMismatch) && !protocol.HasCode(err, protocol.CodeUnavailable) {
 		return protocol.RelayStatus{}, err
 	}
 	result, err := d.getCommandView(relay.Options.Path).RunCommand(ctx, "status", "--json")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,13 +46,20 @@ func (d *deployment) addReplicaSet(ctx context.Context, contender Contender) (*r
 			subscription = d.subscriptions[len(d.subscriptions)-1-index%12]
 			name = fmt.Sprintf("%s_set%d_%d", subscription.Name, setNumber, index)
 		}
+		server := d.runner.cluster.getSubscriber(index)
+		if d.hasServerForEachTurn {
+			server = d.runner.cluster.getSubscriber(len(d.sets))
+		}
 		group.Go(func() error {
-			database, err := topology.CreateDatabase(ctx, d.runner.cluster.getSubscriber(index), name, d.schema)
+			database, err := topology.CreateDatabase(ctx, server, name, d.schema)
 			set.replicas[index] = &topology.Subscriber{Database: database, Name: name, Publications: subscription.Publications}
-			if err != nil || d.suiteCase == nil {
+			if err == nil && d.suiteCase != nil {
+				err = d.createCaseSubscriber(ctx, database.GetDSN())
+			}
+			if err != nil {
 				return err
 			}
-			return d.createCaseSubscriber(ctx, database.GetDSN())
+			return d.runner.assignOwner(ctx, database)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -259,9 +267,17 @@ func (s *replicaSet) checkHealth(ctx context.Context) error {
 	})
 }
 
-// finish records the memory use, stops replication, and checks that the replicas equal their slices
-// and hold no prepared transaction. It then drops them, unless the run keeps its servers.
+// finish calls stopAndVerify, and drops the replicas unless the run keeps its servers.
 func (s *replicaSet) finish(ctx context.Context) error {
+	if err := s.stopAndVerify(ctx); err != nil || s.deployment.runner.isKept {
+		return err
+	}
+	return s.drop(ctx)
+}
+
+// stopAndVerify records the memory use, stops replication, and checks that the replicas equal their slices
+// and hold the publisher's prepared transactions.
+func (s *replicaSet) stopAndVerify(ctx context.Context) error {
 	r := s.deployment.runner
 	if err := errors.Join(s.waitUntilCurrent(ctx), s.recordMemory(ctx)); err != nil {
 		return err
@@ -272,16 +288,20 @@ func (s *replicaSet) finish(ctx context.Context) error {
 	if r.ShowLogs && !s.contender.isBuiltIn() {
 		r.printLogs()
 	}
-	if err := s.forEachReplica(func(replica *topology.Subscriber) error {
-		gids, err := replica.ListPreparedGIDs(ctx)
-		if len(gids) > 0 {
-			err = fmt.Errorf("%d prepared transactions remain, such as %q", len(gids), gids[0])
-		}
-		return errors.Join(err, topology.CompareSlice(ctx, s.deployment.Publisher.GetDSN(), replica.GetDSN(), replica.Publications))
-	}); err != nil || r.isKept {
+	expectedGIDs, err := s.deployment.Publisher.ListPreparedGIDs(ctx)
+	if err != nil {
 		return err
 	}
-	return s.drop(ctx)
+	return r.cores.runUnrestricted(func() error {
+		return s.forEachReplica(func(replica *topology.Subscriber) error {
+			gids, err := replica.ListPreparedGIDs(ctx)
+			// Built-in replication generates its own GIDs.
+			if err == nil && (len(gids) != len(expectedGIDs) || !s.contender.isBuiltIn() && !slices.Equal(gids, expectedGIDs)) {
+				err = fmt.Errorf("the %d prepared transactions differ from the publisher's %d: %.300s", len(gids), len(expectedGIDs), strings.Join(gids, ", "))
+			}
+			return errors.Join(err, topology.CompareSlice(ctx, s.deployment.Publisher.GetDSN(), replica.GetDSN(), replica.Publications))
+		})
+	})
 }
 
 // drop removes the replicas' databases, if they still exist.

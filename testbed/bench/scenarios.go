@@ -7,11 +7,19 @@ import (
 
 // The groups of scenarios.
 const (
-	// DefaultGroup holds the scenarios that measure the product's targets.
-	DefaultGroup  = "targets"
+	peakGroup     = "peak"
+	targetGroup   = "targets"
+	relayGroup    = "relay"
+	behindGroup   = "behind"
 	workloadGroup = "workloads"
 	extendedGroup = "extended"
 )
+
+// DefaultGroups holds the groups that measure the product's targets.
+var DefaultGroups = []string{peakGroup, targetGroup, relayGroup, behindGroup}
+
+// defaultCoreCounts holds the groups whose targets are stated for a number of cores. The others use all cores.
+var defaultCoreCounts = map[string]int{peakGroup: 8, relayGroup: 8, behindGroup: 8}
 
 type scenario struct {
 	name, group, description string
@@ -36,43 +44,52 @@ func newWorkloadScenario(name, description string, transactionCount int64) scena
 }
 
 var fixedScenarios = []scenario{
-	newCatchUpScenario("long-prepares", DefaultGroup, catchUp{
-		layout: analytics, title: "Catch-up, analytics alone, 1% two-phase, 1,000 long PREPAREs", transactionCount: longPrepareCommitCount,
-		twoPhaseShare: 0.01, hasLongPrepares: true, targetRatio: 6,
-	}),
-	newCatchUpScenario("catchup-0", DefaultGroup, catchUp{
+	{"in-doubt", peakGroup, inDoubtTitle, runInDoubt},
+
+	newCatchUpScenario("catchup-0", targetGroup, catchUp{
 		layout: analytics, title: "Catch-up, analytics alone, no two-phase", transactionCount: 1_500_000, targetRatio: 10,
 	}),
-	newCatchUpScenario("catchup-1", DefaultGroup, catchUp{
+	newCatchUpScenario("catchup-1", targetGroup, catchUp{
 		layout: analytics, title: "Catch-up, analytics alone, 1% two-phase", transactionCount: 1_500_000, twoPhaseShare: 0.01, targetRatio: 6,
 		isDecodeMeasured: true,
 	}),
-	newCatchUpScenario("catchup-5", DefaultGroup, catchUp{
+	newCatchUpScenario("catchup-5", targetGroup, catchUp{
 		layout: analytics, title: "Catch-up, analytics alone, 5% two-phase", transactionCount: 600_000, twoPhaseShare: 0.05, targetRatio: 2.8,
 	}),
-	newCatchUpScenario("catchup-30", DefaultGroup, catchUp{
+	newCatchUpScenario("catchup-30", targetGroup, catchUp{
 		layout: analytics, title: "Catch-up, analytics alone, 30% two-phase", transactionCount: 150_000, twoPhaseShare: 0.3, targetRatio: 1.6,
 	}),
-	newCatchUpScenario("fanout-1", DefaultGroup, catchUp{
+	newCatchUpScenario("fanout-1", targetGroup, catchUp{
 		layout: allSubscribers, title: "Catch-up, all 14 at once, 1% two-phase", transactionCount: 600_000, twoPhaseShare: 0.01, targetRatio: 5,
 	}),
-	newCatchUpScenario("fanout-5", DefaultGroup, catchUp{
+	newCatchUpScenario("fanout-5", targetGroup, catchUp{
 		layout: allSubscribers, title: "Catch-up, all 14 at once, 5% two-phase", transactionCount: 300_000, twoPhaseShare: 0.05, targetRatio: 1,
 	}),
-	newCatchUpScenario("slow-flush-1", DefaultGroup, catchUp{
+	newCatchUpScenario("slow-flush-1", targetGroup, catchUp{
 		layout: slowAnalytics, title: "Catch-up, 1 ms added to each flush, 1% two-phase", transactionCount: 400_000, twoPhaseShare: 0.01, targetRatio: 4.2,
 	}),
-	newCatchUpScenario("slow-flush-5", DefaultGroup, catchUp{
+	newCatchUpScenario("slow-flush-5", targetGroup, catchUp{
 		layout: slowAnalytics, title: "Catch-up, 1 ms added to each flush, 5% two-phase", transactionCount: 150_000, twoPhaseShare: 0.05, targetRatio: 1,
 	}),
-	{"lag-light", DefaultGroup, "Lag of analytics alone at 2,000 txn/s", newLightLoadScenario(analytics)},
-	{"lag-light-14", DefaultGroup, "Lag of 14 subscribers at 2,000 txn/s", newLightLoadScenario(allSubscribers)},
-	{"lag", DefaultGroup, "Lag and publisher CPU with 14 subscribers at peak load", runLag},
-	{"lag-open", DefaultGroup, "Lag with open transactions and delayed verdicts", runLagWithOpenTransactions},
-	{"restart", DefaultGroup, "Lag after SIGKILL of the relay, and of the appliers, at peak load", runRestart},
-	newCatchUpScenario("large", DefaultGroup, catchUp{
+	{"lag-light", targetGroup, "Lag of analytics alone at 2,000 txn/s", newLightLoadScenario(analytics)},
+	{"lag-light-14", targetGroup, "Lag of 14 subscribers at 2,000 txn/s", newLightLoadScenario(allSubscribers)},
+	{"lag", targetGroup, "Lag and publisher CPU with 14 subscribers at peak load", runLag},
+	{"lag-open", targetGroup, "Lag with open transactions and delayed verdicts", runLagWithOpenTransactions},
+	{"restart", targetGroup, "Lag after SIGKILL of the relay, and of the appliers, at peak load", runRestart},
+	newCatchUpScenario("large", targetGroup, catchUp{
 		layout: analytics, title: "Catch-up, one transaction larger than the memory limits", largeCount: 1, largeRowCount: 2_500_000,
 	}),
+
+	newIngestionScenario("ingest-copy", copyLoad),
+	newIngestionScenario("ingest-numeric", numericLoad),
+	newIngestionScenario("ingest-jsonb", jsonbLoad),
+	newIngestionScenario("ingest-toast", toastLoad),
+	{"unpublished-load", relayGroup, unpublishedLoadTitle, runUnpublishedLoad},
+
+	newLargeWriteScenario("behind-insert", largeWrite{title: "an INSERT of 2 GB", sessionCount: 1}),
+	newLargeWriteScenario("behind-inserts", largeWrite{title: "two concurrent INSERTs of 1 GB", sessionCount: 2}),
+	newLargeWriteScenario("behind-update", largeWrite{title: "an UPDATE of 2 GB", sessionCount: 1, isUpdate: true}),
+	newLargeWriteScenario("behind-prepare", largeWrite{title: "a prepared INSERT of 2 GB", sessionCount: 1, isPrepared: true}),
 
 	newWorkloadScenario("pgbench", "TPC-B-like, hot branches", 400_000),
 	newWorkloadScenario("documents", "wide rows, jsonb and TOAST", 200_000),
@@ -85,12 +102,9 @@ var fixedScenarios = []scenario{
 
 	newCatchUpScenario("under-load", extendedGroup, catchUp{
 		layout: analytics, title: "Catch-up while half the peak load continues, 1% two-phase", transactionCount: 1_000_000, twoPhaseShare: 0.01,
-		concurrentLoadShare: 0.5, targetRatio: 1,
+		startCondition: startHalfPeakLoad, targetRatio: 1,
 	}),
-	newCatchUpScenario("small-cache", extendedGroup, catchUp{
-		layout: layout{workloadName: "pgbench", subscriberCount: 1, serverProfile: serverProfile{subscriberSettings: map[string]string{"shared_buffers": "16MB"}}},
-		title:  "Catch-up, pgbench tables of 10 times shared_buffers", transactionCount: 400_000, targetRatio: 1,
-	}),
+	{"cold-data", extendedGroup, coldDataTitle, runColdData},
 	newCatchUpScenario("mixed-sizes", extendedGroup, catchUp{
 		layout: analytics, title: "Catch-up, 10 large transactions among small ones, 1% two-phase", transactionCount: 600_000, twoPhaseShare: 0.01,
 		largeCount: 10, largeRowCount: 100_000, targetRatio: 1,

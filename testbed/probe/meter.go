@@ -48,7 +48,7 @@ type Meter struct {
 
 // StartMeter starts committing and polling. Cancelling ctx aborts the measurement.
 func StartMeter(ctx context.Context, publisherDSN string, subscriberDSNs []string) (*Meter, error) {
-	conn, err := connect(ctx, publisherDSN)
+	conn, err := Connect(ctx, publisherDSN)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func MeasureRows(ctx context.Context, rows []Row, subscriberDSNs []string) (Samp
 func startPolling(ctx context.Context, subscriberDSNs []string, addRows func(context.Context, *Meter) error) (*Meter, error) {
 	var conns []*pgx.Conn
 	for _, dsn := range subscriberDSNs {
-		conn, err := connect(ctx, dsn)
+		conn, err := Connect(ctx, dsn)
 		if err != nil {
 			for _, conn := range conns {
 				conn.Close(ctx)

@@ -44,7 +44,8 @@ func AddToOptions(options *topology.Options) {
 	}
 }
 
-func connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
+// Connect returns a connection for ReadVisibleID.
+func Connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
 	config, err := pgx.ParseConfig(dsn)
 	if err != nil {
 		return nil, err
@@ -68,7 +69,7 @@ func CommitWithLSN(ctx context.Context, conn *pgx.Conn) (id int64, lsn pg.LSN, e
 
 // WaitUntilVisible waits until a subscriber has the probe row with the given key.
 func WaitUntilVisible(ctx context.Context, subscriberDSN string, id int64) error {
-	conn, err := connect(ctx, subscriberDSN)
+	conn, err := Connect(ctx, subscriberDSN)
 	if err != nil {
 		return err
 	}
@@ -86,10 +87,16 @@ func sleepExactly(duration time.Duration) {
 	_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(duration.Nanoseconds())))
 }
 
+// ReadVisibleID returns the highest key of a probe row, or 0 if there is none.
+func ReadVisibleID(ctx context.Context, conn *pgx.Conn) (id int64, err error) {
+	err = conn.QueryRow(ctx, "SELECT coalesce(max(id), 0) FROM lag_probe").Scan(&id)
+	return id, err
+}
+
 // pollUntilVisible returns the highest visible key once that is at least id.
 func pollUntilVisible(ctx context.Context, conn *pgx.Conn, id int64, interval time.Duration) (visibleID int64, err error) {
 	for startTime := time.Now(); ; sleepExactly(min(max(interval, time.Since(startTime)/20), maxPollInterval)) {
-		if err := conn.QueryRow(ctx, "SELECT coalesce(max(id), 0) FROM lag_probe").Scan(&visibleID); err != nil {
+		if visibleID, err = ReadVisibleID(ctx, conn); err != nil {
 			return 0, fmt.Errorf("wait for probe row %d in database %s: %w", id, conn.Config().Database, err)
 		}
 		if visibleID >= id {
