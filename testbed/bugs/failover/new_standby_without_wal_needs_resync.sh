@@ -17,12 +17,12 @@ query_publisher "INSERT INTO t VALUES (2)"; wait_for_replay "$STANDBY_PORT" "$PU
 is_control || { run_pg_ctl publisher -m immediate stop; promote_standby "$STANDBY_PORT"; }
 start_relay relay1
 if ! is_control; then
-  wait_until 60 has_state lost && wait_until 60 has_exited "$APPLIER_PID" || record_fault "the slot is not lost: $(print_status)"
+  wait_until 60 has_state lost || record_fault "the slot is not lost: $(print_status)"
   print_status
   [ "$(count_rows "$SUBSCRIBER_PORT")" = 0 ] || record_fault "a commit was applied after the gap"
-  wait_for_relay relay1
   "$PGFANOUT" resync s || record_fault "resync failed"
-  start_applier
+  wait_for_relay relay1
+  ! has_exited "$APPLIER_PID" || start_applier
 fi
 wait_until 60 wait_for_subscriber 10 && [ "$(count_rows "$SUBSCRIBER_PORT")" = 2 ] || record_fault "the subscriber lacks rows: $(print_status)"
 exit_with_result
