@@ -104,6 +104,14 @@ groups:
           summary: "Relay {{ $labels.instance }} cannot read the WAL archive"
           description: "It cannot continue after an outage that exceeds max_slot_wal_keep_size. `pgfanout status` shows the cause."
 
+      - alert: PgfanoutUpgradeUnfinished
+        expr: max(pgfanout_relay_other_release_peers) > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "The relays run different releases"
+          description: "An applier fails over only to a relay of its own release. `pgfanout status` lists the appliers that remain."
+
       - alert: PgfanoutProcessDown
         expr: up{job="pgfanout"} == 0
         for: 2m

@@ -3,7 +3,7 @@
 //
 // The transport is HTTP/1.1, with mutual TLS unless the relay's address is loopback. Control
 // requests and responses are JSON; a refusal is an Error with a status other than 200. Every path
-// starts with the protocol version, which also covers the format of package entry.
+// but PathCommonStatus starts with the protocol version, which also covers the format of package entry.
 //
 // A stream request upgrades its connection, after which only the relay writes. It writes frames:
 //
@@ -17,7 +17,7 @@ package protocol
 
 import "time"
 
-// Version is the protocol version. Processes with different versions refuse each other.
+// Version is the protocol version. Processes with different versions share only their Status; see releases.go.
 const Version = "v4"
 
 // The request paths. A path whose comment names a type takes it in a POST request; the others take GET.

@@ -45,6 +45,8 @@ type RelayStatus struct {
 	Name  string     `json:"name"`
 	State RelayState `json:"state"`
 	Error string     `json:"error"` // the cause and the remedy, if the relay is not streaming
+	// Protocol is the relay's Version. Only Client.GetCommonStatus returns it.
+	Protocol string `json:"protocol,omitzero"`
 	// NeedsRebuild is true if the relay cannot extend its change log, and so cannot rebuild a peer.
 	NeedsRebuild bool `json:"needs_rebuild"`
 	// AwaitsArchive is true if the cause of NeedsRebuild is a failure of the archive, which the relay repeats.
@@ -112,6 +114,8 @@ type SlotStatus struct {
 	LostLSN           pg.LSN `json:"lost_lsn"`
 	// IsLossStored is true if pgfanout.slots has the loss, so that only resync ends it.
 	IsLossStored bool `json:"is_loss_stored"`
+	// RefusedProtocol is that of an applier of another release that has recently reported, or empty.
+	RefusedProtocol string `json:"refused_protocol,omitzero"`
 	// HasStream is true while the relay serves an admitted stream of this generation.
 	HasStream bool `json:"has_stream"`
 	// Appliers has the processes that compete for the lease. It is empty without a standby applier.

@@ -43,7 +43,7 @@ func (c historyChecker) isBeyondPrimary(lsn pg.LSN, receivedAt time.Time) bool {
 func (c historyChecker) newBehindError(log *changelog.Log, lsn pg.LSN) error {
 	err := fmt.Errorf("the change log of relay %s ends at %s, before the subscriber's position %s", c.health.relayName, log.GetEnd().LSN, lsn)
 	if current := c.health.getState(); current.err != nil && current.state != protocol.RelayStreaming {
-		return fmt.Errorf("%w; the relay is %s: %v", err, current.state, current.err)
+		return fmt.Errorf("%w; the relay is %s: %s", err, current.state, current.err.Error())
 	}
 	return err
 }

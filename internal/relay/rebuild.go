@@ -48,10 +48,12 @@ func (p *replicator) rebuildData(ctx context.Context, primary hosts.Primary, cla
 		switch {
 		case candidate.Err != nil:
 			waitErr = fmt.Errorf("%w, whose data it needs: %w; if that relay is gone, remove it from the configuration", errWaitingForPeer, candidate.Err)
-		case candidate.IsStreaming(claim.BootstrapID) && candidate.IsFollowing(primary.Status.GetIncarnation()):
+		case candidate.CanSupplyData(claim.BootstrapID, primary.Status.GetIncarnation()):
 			if source == nil || candidate.Status.FloorLSN < source.Status.FloorLSN {
 				source = &candidate
 			}
+		case candidate.Status.GetDataPath() == "":
+			waitErr = fmt.Errorf("%w: relay %s is of a later release (protocol %s); upgrade this relay", errWaitingForPeer, candidate.Name, candidate.Status.Protocol)
 		case !candidate.Status.NeedsRebuild:
 			waitErr = fmt.Errorf("%w: relay %s is %s", errWaitingForPeer, candidate.Name, candidate.Status.State)
 		}
@@ -71,7 +73,7 @@ func (p *replicator) rebuildData(ctx context.Context, primary hosts.Primary, cla
 // addArchiveFailure keeps a failure of the archive visible beside another cause of waiting.
 func (p *replicator) addArchiveFailure(err error) error {
 	if errors.Is(p.unusableErr, archive.ErrUnavailable) {
-		return fmt.Errorf("%w; it is also %v", p.unusableErr, err)
+		return fmt.Errorf("%w; it is also %s", p.unusableErr, err.Error())
 	}
 	return err
 }
@@ -244,7 +246,7 @@ func (p *replicator) getRequiredLSN() pg.LSN {
 func (p *replicator) selectRepairSources(candidates []peers.Peer, primary hosts.Primary) []peers.Peer {
 	requiredLSN := max(p.getRequiredLSN(), p.getRelayStatus().FloorLSN)
 	return slices.DeleteFunc(slices.Clone(candidates), func(candidate peers.Peer) bool {
-		return !candidate.IsStreaming(p.store.GetMetadata().BootstrapID) || !candidate.IsFollowing(primary.Status.GetIncarnation()) || candidate.Status.FloorLSN > requiredLSN
+		return !candidate.CanSupplyData(p.store.GetMetadata().BootstrapID, primary.Status.GetIncarnation()) || candidate.Status.FloorLSN > requiredLSN
 	})
 }
 

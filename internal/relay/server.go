@@ -49,6 +49,7 @@ func newServer(r *relay) *server {
 func (s *server) serveRequests(ctx context.Context, listener net.Listener) error {
 	var activeRequests sync.RWMutex // read-locked by each request; Server.Close waits for none
 	mux := http.NewServeMux()
+	bridge := &releaseBridge{server: s}
 	for pattern, handle := range map[string]handler{
 		"POST " + protocol.PathStream:       s.handleStream,
 		"POST " + protocol.PathCopySnapshot: s.handleSnapshot,
@@ -72,6 +73,10 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathApplier:      s.handleApplier,
 		"GET " + protocol.PathStatus:        s.handleStatus,
 		"GET " + protocol.PathData:          s.handleData,
+
+		"GET " + protocol.PathCommonStatus:   bridge.handleCommonStatus,
+		"GET " + protocol.PathPreviousStatus: bridge.handlePreviousStatus,
+		"POST /{version}/report":             bridge.handleOtherReport,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			activeRequests.RLock()
@@ -111,6 +116,11 @@ func convertLostError(err error) error {
 }
 
 func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request, sender caller) error {
+	protocol.WriteResponse(writer, s.getVisibleStatus(sender), nil)
+	return nil
+}
+
+func (s *server) getVisibleStatus(sender caller) protocol.Status {
 	status := s.getStatus()
 	if sender.identity.Role == credential.RoleRelay {
 		for index := range status.Slots {
@@ -119,8 +129,7 @@ func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request, sende
 	} else {
 		status.Slots = slices.DeleteFunc(status.Slots, func(current protocol.SlotStatus) bool { return sender.requireSlot(current.Name) != nil })
 	}
-	protocol.WriteResponse(writer, status, nil)
-	return nil
+	return status
 }
 
 func (s *server) handleData(writer http.ResponseWriter, request *http.Request, sender caller) error {

@@ -169,7 +169,7 @@ func (s streamSupervisor) checkPreferredRelay(name string) error {
 	for _, peer := range s.peers.ListPeers() {
 		// The local copy of the slots is outdated while the publisher is unreachable.
 		restartLSN := max(current.RestartLSN, peer.FindSlot(name, current.Generation).RestartLSN)
-		isBehind := peer.Lead > maxPeerLead || peer.IsLocalCutOff || isStalled && peer.Status.State == protocol.RelayStreaming
+		isBehind := peer.Lead > maxPeerLead || peer.IsLocalCutOff || isStalled && peer.Status.State == protocol.RelayStreaming && !peer.Status.IsOtherRelease()
 		if isBehind && (peer.Status.FloorLSN <= restartLSN || restartLSN == 0) {
 			return fmt.Errorf("relay %s has fallen behind relay %s", s.config.relayName, peer.Name)
 		}

@@ -12,7 +12,27 @@ import (
 // upgradeRound is the round in which the previous release is replaced. Earlier rounds have no scenario.
 const upgradeRound = 2
 
-// upgradeDaemons replaces the binary of the relays and then of the appliers, one process at a time.
+// requireFlowOfBothReleases waits until every subscriber has a new transaction, if each release has a relay. It records the claims of status.
+func (a *actor) requireFlowOfBothReleases() error {
+	if len(a.Relays) == 1 {
+		return nil
+	}
+	id, err := a.recorder.CommitMarker(a.ctx)
+	if err != nil {
+		return err
+	}
+	return a.waitUntil(a.ctx, func(ctx context.Context) error {
+		_, err := a.readStatus(ctx)
+		for index, subscriber := range a.Subscribers {
+			if !a.recorder.HasReached(index, id) {
+				err = errors.Join(err, fmt.Errorf("%s lacks transaction %d", subscriber.Name, id))
+			}
+		}
+		return err
+	})
+}
+
+// upgradeDaemons replaces the binary of the first relay, of the appliers and then of the other relays, one process at a time.
 func (a *actor) upgradeDaemons() error {
 	upgrade := func(daemons ...*topology.Daemon) error {
 		a.sleepUpTo(maxSilence)
@@ -30,14 +50,20 @@ func (a *actor) upgradeDaemons() error {
 			return err
 		}
 	}
-	for _, relay := range a.Relays {
-		if err := upgrade(relay.Daemon); err != nil {
-			return err
-		}
+	if err := upgrade(a.Relays[0].Daemon); err != nil {
+		return err
 	}
 	a.Binary = a.options.Binary
 	for index, subscriber := range a.Subscribers {
 		if err := upgrade(subscriber.Applier, a.spareAppliers[index]); err != nil {
+			return err
+		}
+		if err := a.requireFlowOfBothReleases(); err != nil {
+			return err
+		}
+	}
+	for _, relay := range a.Relays[1:] {
+		if err := upgrade(relay.Daemon); err != nil {
 			return err
 		}
 	}

@@ -61,6 +61,7 @@ var scenarios = map[string]func(*scenario) []string{
 		return []string{"ALTER TABLE", "applied "}
 	},
 	"Long outage of all relays": (*scenario).outlastRetainedWAL,
+	"Rolling upgrade":           (*scenario).startPreviousRelease,
 	"Lost slot":                 (*scenario).loseSlot,
 	"Schema change":             func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
 	"Applier loss":              (*scenario).prepareApplierLoss,

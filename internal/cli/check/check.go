@@ -65,6 +65,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) []Finding {
 		relay := &cfg.Relays[index]
 		c.checkSubject("relay "+relay.Name, func() (string, error) { return c.checkRelay(ctx, relay) })
 	}
+	c.checkReleases(ctx)
 	if c.publisher == nil {
 		return c.findings
 	}

@@ -73,13 +73,23 @@ func (s *Set) Close() {
 	}
 }
 
-// GetStatuses asks all relays concurrently. For each relay, either the status or the error is nil.
+// GetStatuses asks all relays concurrently. For each relay, either the status or the error is nil. A relay of another
+// release returns an error, as it would for any further request.
 func (s *Set) GetStatuses(ctx context.Context) ([]*protocol.Status, []error) {
+	return s.collectStatuses(ctx, (*protocol.Client).GetStatus)
+}
+
+// GetCommonStatuses is GetStatuses that includes the relays of other releases.
+func (s *Set) GetCommonStatuses(ctx context.Context) ([]*protocol.Status, []error) {
+	return s.collectStatuses(ctx, (*protocol.Client).GetCommonStatus)
+}
+
+func (s *Set) collectStatuses(ctx context.Context, getStatus func(*protocol.Client, context.Context) (*protocol.Status, error)) ([]*protocol.Status, []error) {
 	statuses := make([]*protocol.Status, len(s.clients))
 	errs := make([]error, len(s.clients))
 	var group sync.WaitGroup
 	for index, client := range s.clients {
-		group.Go(func() { statuses[index], errs[index] = client.GetStatus(ctx) })
+		group.Go(func() { statuses[index], errs[index] = getStatus(client, ctx) })
 	}
 	group.Wait()
 	return statuses, errs

@@ -35,7 +35,7 @@ type Collector struct {
 // Collect returns the current report. A relay that does not answer has the state RelayUnreachable.
 func (c *Collector) Collect(ctx context.Context) *Report {
 	requestTime := time.Now() // with the ages in a response, it gives times that are never too late
-	statuses, errs := c.Relays.GetStatuses(ctx)
+	statuses, errs := c.Relays.GetCommonStatuses(ctx)
 	for index, err := range errs {
 		if err != nil {
 			statuses[index] = &protocol.Status{
@@ -44,6 +44,7 @@ func (c *Collector) Collect(ctx context.Context) *Report {
 		}
 	}
 	report := mergeStatuses(c.Config, statuses, requestTime)
+	report.explainOtherReleases(statuses)
 	report.Subscriptions = slices.DeleteFunc(report.Subscriptions, func(s Subscription) bool {
 		return len(c.Names) > 0 && !slices.Contains(c.Names, s.Name)
 	})

@@ -44,6 +44,7 @@ func (r *Report) FormatTable() string {
 			fmt.Fprintf(&text, "  pgfanout relay %s  # or `pgfanout up`, if it is not running\n", relay.Name)
 		}
 	}
+	r.writeOtherReleases(&text)
 	for index := range r.Subscriptions {
 		r.Subscriptions[index].writeProblem(&text, r.Time)
 		r.Subscriptions[index].writeFlushLimit(&text)

@@ -55,7 +55,7 @@ var remedies = map[Code]remedy{
 	CodeSynchronousStandby: {advice: "start the standby, or remove it from synchronous_standby_names"},
 	CodeDisconnected:       {command: commandApply},
 	CodeRelayStalled:       {},
-	CodeFormatMismatch:     {advice: "run the same release of pgfanout everywhere, and none older than one that ran before"},
+	CodeFormatMismatch:     {advice: "run the same release of pgfanout for each applier and at least one relay, and none older than one that ran before"},
 
 	CodeReplicationCycle:    {advice: "remove the table from one publication of the cycle, or drop one of its subscriptions"},
 	CodePossibleCycle:       {advice: "if the changes return from there, drop a subscription of the cycle; otherwise run on the subscriber"},

@@ -47,7 +47,7 @@ func isAhead(status, other protocol.RelayStatus) bool {
 // measureLead sets Lead from the previous observation of the same peer.
 func (p *Peer) measureLead(previous Peer, local protocol.RelayStatus) {
 	switch {
-	case !p.IsStreaming(local.BootstrapID):
+	case !p.IsStreaming(local.BootstrapID) || p.Status.IsOtherRelease(): // it could not take over the appliers
 	case isAhead(previous.leadStatus, local):
 		p.leadStatus = previous.leadStatus
 		p.leadStartedAt = previous.leadStartedAt
@@ -75,6 +75,11 @@ func (p Peer) IsFollowing(primary pg.Incarnation) bool {
 	return p.Status.Timeline == primary.Timeline && p.Status.Incarnation == primary
 }
 
+// CanSupplyData reports whether the peer extends a change log of the given bootstrap and primary, whose files this release can open.
+func (p Peer) CanSupplyData(bootstrapID int64, primary pg.Incarnation) bool {
+	return p.IsStreaming(bootstrapID) && p.IsFollowing(primary) && p.Status.GetDataPath() != ""
+}
+
 // FindSlot returns the peer's view of one generation of a slot, or zero.
 func (p Peer) FindSlot(name string, generation int64) protocol.SlotStatus {
 	for _, current := range p.Slots {
@@ -88,7 +93,7 @@ func (p Peer) FindSlot(name string, generation int64) protocol.SlotStatus {
 // OpenData requests the peer's checkpoint and log in the format of package transfer. A peer that may store more than
 // maxLogSize keeps the older part to itself, as retention would leave it there.
 func (p Peer) OpenData(ctx context.Context, maxLogSize int64) (io.ReadCloser, error) {
-	path := protocol.PathData
+	path := p.Status.GetDataPath()
 	if maxLogSize < p.Status.MaxLogSize {
 		path += fmt.Sprint("?", transfer.MaxSizeParameter, "=", maxLogSize)
 	}
@@ -159,7 +164,7 @@ func (s *Set) Poll(ctx context.Context) []Peer {
 		}
 		goroutines.Go(func() {
 			var status *protocol.Status
-			status, peer.Err = peer.client.GetStatus(ctx)
+			status, peer.Err = peer.client.GetCommonStatus(ctx)
 			if peer.Err == nil {
 				peer.Status = status.Relay
 				peer.Slots = status.Slots
