@@ -17,7 +17,6 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
-	"pgfanout/internal/cli/verify"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/logreader"
 	"pgfanout/internal/protocol"
@@ -93,32 +92,11 @@ func (p *promotion) checkRows(ctx context.Context, released *release) error {
 		return errors.New("a copy is outstanding")
 	}
 	if p.publisher != nil {
-		if err := p.checkOmittedPartitions(ctx); err != nil {
+		if err := runWait(ctx, p.timeout, func(ctx context.Context) error { return p.publisher.RequireNoOmittedRows(ctx, p.subscription) }); err != nil {
 			return err
 		}
 	}
 	return p.checkInDoubt(ctx, released)
-}
-
-// checkOmittedPartitions refuses rows of the slice that WAL does not have.
-func (p *promotion) checkOmittedPartitions(ctx context.Context) error {
-	targets, err := p.publisher.ResolveTargets(p.subscription)
-	options := verify.Options{Config: p.collector.Config, Subscription: p.subscription, Relays: p.collector.Relays, LockTimeout: p.timeout}
-	for _, target := range targets {
-		omitted, err := published.FindOmittedPartitions(ctx, p.publisher.Conn, &target)
-		if len(omitted.OIDs) > 0 {
-			err = verify.RequireNoOmittedRows(ctx, options, &target)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return verify.VisitUnloggedPartitions(ctx, p.publisher, p.subscription, func(result *verify.Result) error {
-		return fmt.Errorf("table %s lacks %d rows: %s", result.Table, result.OmittedCount, result.Note)
-	})
 }
 
 // checkInDoubt refuses the transactions that were prepared before the position, and whose rows the subscriber lacks.

@@ -35,7 +35,8 @@ func (a *application) newStatusCommand() *cobra.Command {
 
 Rates need two samples, --interval apart. --json takes one sample unless --interval or --watch is
 given. The exit code is 0 if all is healthy, 3 if a slot is lost, 5 if a subscription is in conflict
-or blocked, and 6 if an applier is disconnected or a relay is not streaming.`,
+or blocked, 6 if an applier is disconnected or a relay is not streaming, and 7 if an unlogged or foreign
+partition has rows of a slice.`,
 		Example:           "  pgfanout status --watch\n  pgfanout status warehouse_1 --json | jq -r '.subscriptions[0].error_lsn'",
 		ValidArgsFunction: a.completeNames(listSubscriptionNames),
 	}
@@ -77,7 +78,11 @@ func showStatus(ctx context.Context, output console, cfg *config.Config, names [
 		if err := errors.Join(ctx.Err(), printStatus(output, report, options)); err != nil {
 			return err
 		}
-		if !options.shouldWatch {
+		switch {
+		case options.shouldWatch:
+		case report.GetHealth() == status.Healthy:
+			return checkOmittedRows(ctx, cfg, names)
+		default:
 			return &exitError{code: healthExitCodes[report.GetHealth()]}
 		}
 	}

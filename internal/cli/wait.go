@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
@@ -23,7 +24,8 @@ func (a *application) newWaitCommand() *cobra.Command {
 		Long: `Wait until the named subscriptions, or all, have durably applied an LSN of the current publisher
 and have no copy outstanding. Their appliers must be running.
 
-Without --lsn, wait for everything that the publisher has committed so far. A lost slot ends the wait
+Without --lsn, wait for everything that the publisher has committed so far, and exit with code 7 if an
+unlogged or foreign partition has rows of a slice, which never arrive. A lost slot ends the wait
 with exit code 3. After a timeout the exit code is that of status, or 1 if the subscription only lags.`,
 		Example:           "  pgfanout wait --timeout 5m\n  pgfanout wait warehouse_1 --lsn 16/B374D848",
 		ValidArgsFunction: a.completeNames(listSubscriptionNames),
@@ -55,7 +57,19 @@ func waitForTarget(ctx context.Context, collector *status.Collector, target lsnF
 	if err != nil {
 		return 0, fmt.Errorf("%w; without a connection to the publisher, pass --lsn", err)
 	}
+	mayOmitRows, err := published.HasOmittedPartition(ctx, conn)
+	if err != nil {
+		sqlconn.Close(conn)
+		return 0, err
+	}
 	err = runWait(ctx, timeout, func(ctx context.Context) (err error) {
+		// The check precedes the position, so that the position follows a SET LOGGED that has let the check pass.
+		if mayOmitRows {
+			if err = requireNoOmittedRows(ctx, collector.Config, collector.Names); err != nil {
+				sqlconn.Close(conn)
+				return err
+			}
+		}
 		lsn, err = collector.WaitForCurrentLSN(ctx, conn)
 		return err
 	})

@@ -118,7 +118,9 @@ type entryDetails struct {
 	deferredTargets  map[pg.OID]bool
 	keptSources      map[pg.OID]*keptSource
 	rewrittenTargets []*Table // until appendTableRewriteEnd
-	hasOwnRoutes     bool     // by restorePreparedRoute
+	// insertedTargets has the elements of rewrittenTargets for which appendInsertNotice has run.
+	insertedTargets []*Table
+	hasOwnRoutes    bool // by restorePreparedRoute
 }
 
 // NewFilter returns a filter that starts at an entry boundary where state is in force. It omits the
@@ -277,6 +279,8 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		}
 		if r.insert.err == nil && f.endsTableRewrite(r) {
 			r.insert.err = errEndsTableRewrite
+		} else if r.insert.err == nil && f.needsInsertNotice(r.target, table) {
+			r.insert.err = errNeedsInsertNotice
 		}
 		return r
 	}
@@ -297,6 +301,9 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		r.insert = rule{isPublished: true, err: errAwaitsTableRewrite}
 		r.update = r.insert
 		r.delete = r.insert
+		if f.needsInsertNotice(member.target, table) {
+			r.target, r.insert.err = member.target, errNeedsInsertNotice
+		}
 	}
 	return r
 }

@@ -111,6 +111,9 @@ func describeChange(change schema.TableChange) string {
 		}
 		return describeTable(version.Table)
 	}
+	if change.HasInserts {
+		return "rewrite_has_inserts " + change.After.Table.Name.Name
+	}
 	if change.EndsTableRewrite {
 		return "end_refill " + change.After.Table.Name.Name
 	}

@@ -273,5 +273,6 @@ func (t *Table) DescribeCopy() schema.TableChange {
 	change.Rows = schema.RowsCopied
 	change.Inheritance = t.inheritance
 	change.Partitions = listChangedPartitions(nil, t)
+	change.Relatives = listRelatives(t.state, t, change.Partitions)
 	return change
 }

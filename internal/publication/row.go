@@ -79,6 +79,8 @@ func (f *Filter) divertRow(dst []byte, r *route, message entry.Message, cause er
 		return f.processParts(dst, r, message)
 	case errors.Is(cause, errUnknownOrder):
 		dst, err = f.orderCreatedRows(dst, r.target.Table.OID)
+	case errors.Is(cause, errNeedsInsertNotice):
+		dst = f.appendInsertNotice(dst, r.target)
 	case errors.Is(cause, errEndsTableRewrite):
 		dst = f.appendTableRewriteEnd(dst, r.target)
 	default:

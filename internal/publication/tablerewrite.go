@@ -168,13 +168,32 @@ func (d *changeDescriber) endsTableRewrite(r *route) bool {
 
 func (f *Filter) appendTableRewriteEnd(dst []byte, target *Table) []byte {
 	f.details.rewrittenTargets = slices.DeleteFunc(f.details.rewrittenTargets, func(other *Table) bool { return other == target })
+	notice := newTableChange(target, target)
+	notice.EndsTableRewrite = true
+	return f.appendTableRewriteNotice(dst, notice)
+}
+
+// errNeedsInsertNotice directs an insert to appendInsertNotice first.
+var errNeedsInsertNotice = errors.New("the inserted row is among the rows of the rewrite")
+
+// needsInsertNotice reports whether an insert with the descriptor input may be the first that adds a row to the table rewrite of target.
+func (d *changeDescriber) needsInsertNotice(target *Table, input *schema.Table) bool {
+	return slices.Contains(d.details.rewrittenTargets, target) && !slices.Contains(d.details.insertedTargets, target) && input.Origin&schema.OriginTableRewrite == 0
+}
+
+func (f *Filter) appendInsertNotice(dst []byte, target *Table) []byte {
+	f.details.insertedTargets = append(f.details.insertedTargets, target)
+	notice := newTableChange(target, target)
+	notice.HasInserts = true
+	return f.appendTableRewriteNotice(dst, notice)
+}
+
+func (f *Filter) appendTableRewriteNotice(dst []byte, notice schema.TableChange) []byte {
 	f.discardRoutes()
-	if f.excluded[target.Table.Name] || f.getEntryKind() == entry.CommitPrepared {
+	if f.excluded[notice.After.Table.Name] || f.getEntryKind() == entry.CommitPrepared {
 		return dst
 	}
-	change := newTableChange(target, target)
-	change.EndsTableRewrite = true
-	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{change})
+	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{notice})
 }
 
 func (f *Filter) processTableRewrite(message entry.Message) error {

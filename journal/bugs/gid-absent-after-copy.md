@@ -11,9 +11,21 @@ Every kind of copy had the gap, except `resync --table` of an unchanged slice, w
 **Fix.** The record of the Copy entry tracks the transactions that were prepared for it. They then have the same proofs after a crash as any other.
 Because recovery rolls back what a failed Copy entry has prepared, a copy for a wider filter no longer needs to be an exception.
 
-**Limit.** A transaction that updates or deletes a copied row cannot be prepared before that row has committed, and the row cannot commit without the later commits that the snapshot has (P2).
-No lock hides the interval: the only mode that excludes readers would stay with the prepared transaction. The copy could wait for the verdicts of such transactions, but one that is never
-resolved would then prevent it. These transactions are prepared before any further entry, as before.
+**Limit, with its proof.** Let T be in doubt and update a copied row, and let the copy contain a commit C that follows T's PREPARE. T can update only a committed row, so a commit of that row precedes T's PREPARE on the subscriber.
+By P2 that commit has the whole copy, and so C. PostgreSQL has no atomic commit of one transaction with the PREPARE of another, so C is committed while the GID is absent. A trigger of T can read any copied row, and has the same order.
+These ways to hide or avoid that interval fail, by reading:
+
+| Option | Why it fails |
+|---|---|
+| Lock the readers out | Only `ACCESS EXCLUSIVE` excludes readers. In another session it excludes T too. In T's session it stays with the prepared transaction until the verdict. |
+| Queue an `ACCESS EXCLUSIVE` request behind T's lock, so that new readers wait | It needs one connection for each T, does not stop a reader that already has its lock, and ends with the applier's connection, while the copy stays committed. |
+| Prepare T in the staging table, and swap afterwards | `RENAME`, `ATTACH PARTITION` and `INHERIT` need `ACCESS EXCLUSIVE` on that table, which conflicts with the lock of the prepared T. |
+| Commit only T's rows first | That state is no prefix of the commit order (P2). |
+| Copy at a position before T's PREPARE | PostgreSQL exports no past snapshot, and WAL lacks the old rows that would undo C. |
+| Wait until the change log has the verdicts of all such transactions | That satisfies P3, but a verdict can take minutes or never come, and the subscriber would meanwhile have neither the rows nor the GID. |
+
+These transactions are prepared before any further entry. The record that commits with the copy lists them in `PreparesToResend`, so the position never appears without that list, even after a crash.
+While the list has an element, the state is `copying`, and `wait` and `verify` do not succeed for any LSN. `applied_lsn` is that of the visible rows. A scenario holds the interval open with a trigger, and checks the state and `wait`.
 
 **Test.** `testbed/compat/testdata/prepared_at_copy.txt` compares the XID of the prepared transaction with that of a copied row, for five kinds of copy. All five fail without the fix.
 The simulation now prepares transactions in a Copy entry too.

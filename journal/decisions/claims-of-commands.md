@@ -147,3 +147,24 @@ separately. Three alternating runs with 10,000 tables:
 | `repair` | 82, 112, 73 | 51, 67, 53 |
 
 A sum of the row hashes of 10 million rows took 5.5 s. It would decide only an idle, equal table, and was not built.
+
+## Rows that WAL lacks
+
+`wait` and `status` exited with 0 while an unlogged partition had rows of the slice, and the manual had narrowed I1 to say so. Those rows never arrive, so that was a false confirmation.
+
+| Option | Result |
+|---|---|
+| Stop the subscription at an unlogged partition | Rejected. WAL does not show whether it has rows, and loading a partition before `SET LOGGED` is ordinary use. |
+| Wait until the rows arrive | Rejected. Without an operator's `SET LOGGED` they never do. |
+| **Ask the publisher, and exit with 7** | Chosen. One query of `pg_class` rules out the usual case. Otherwise the commands read at most one row of the slice from each such partition. `promote` uses the same function. |
+
+`wait` checks before it reads its position, so the position follows a concurrent `SET LOGGED`. `wait --lsn` claims only that position, and works without the publisher. `status` checks only if all else is healthy,
+and if it reaches the publisher within a second. The state and its metric come from the applier, which cannot know those rows, and stay `streaming`.
+
+## Cases that are no false confirmation
+
+| Case | Why I1 holds |
+|---|---|
+| `status` exits with 0 during an automatic copy | I1 permits rows that are arriving. The state is `copying`, a copy that makes no progress becomes `blocked`, and `wait` does not succeed. |
+| A publisher that was abandoned before the upgrade has no epoch | If it returns within the publisher's `dsn`, a relay can follow it. The subscriber's position from the `resync` is not in that history, so the applier exits with a loss, and nothing confirms. Only another `resync` copies its rows. The changelog has the step that prevents this. |
+| An `INHERIT` that 0.2.0 missed between flat tables | Each table has all its rows, which is what I1 claims. The catalog equals that of tables which an operator has deliberately left flat, and `verify --schema` reports the link. |

@@ -94,5 +94,13 @@ The last option is `TableChange.Relatives`. It has only OIDs and the attnums of 
 `readRelativeChange` compares it with the records of a retired ancestor or partition, and passes the renames to `followMissedColumns` if a column has taken the name of another. `checkTreeColumns` still handles the other renames.
 The script failed before the change and passes with it. A scenario exchanges the names in both directions, with a leaf that has its own column order.
 
-These cases remain, by reading. A `resync` receives no relatives. The applier derives no missed DDL under `"none"`.
-A departed table that has been dropped or detached leaves no proof; that case needs the attnums of the leaves at the root's departure.
+The first version left three cases open. `testbed/compat/testdata/relative_columns.txt` has them, and five of its scenarios ended as `streaming` without a stop before the change.
+
+| Case | Behavior |
+|---|---|
+| A `resync` skips the switch | The definitions of a copy have `Relatives` too. A proven exchange stops with its renames as repair SQL if an object reads one of the columns. Otherwise the copy gives each name its values. |
+| `schema_changes` is `"none"` | The same stop. It also applies to a table that returns under its own name, whose exchange had gone unnoticed too. |
+| No table with records is still in the publisher's tree | There is no proof: the two histories above leave the same records and the same entering table. The subscription stops if an object reads the entering table or its partitions, until the operator confirms the names. |
+
+Readers of a former ancestor do not count in the last case, so a `resync` that skips the detachment of a partition does not stop at a view of the root. In the stream, a detached leaf already
+gave its name to a new table, and stopped at any reader. Recording the attnums of all relatives would avoid the last stop, but needs a record for each column of each partition at every attachment. It was not built.

@@ -96,8 +96,13 @@ With the keys of updates added to the `VALUES` list of 1 MiB, a pause with 100,0
 A pause with 400,000 written keys saved 137,856 outdated rows, and the peak memory was 164 MiB in the relay and 173 MiB in the applier.
 
 **Rewrites.** A rewrite keeps the number of rows with each key, or with each combination of unconverted values if it converts the key. Saving every row without an equal new row would need no such count, but would save
-a whole keyless table at each `USING` clause. The count has one gap. If the key is converted or missing, an `INSERT` of the rewrite's own transaction that has the same unconverted values as a local row hides that row.
-The subscriber's previous and new rows then equal those of a `USING` clause that turns a published row into the inserted one. A local edit of a row whose key remains is overwritten, as by an `UPDATE` of the publisher.
+a whole keyless table at each `USING` clause. The first version trusted the count although the rewrite's transaction had changed rows, which the stream omits. An `INSERT` with the key or the unconverted values of a local row
+hid that row, and so did an `UPDATE` to those values, and a converted key beside any `UPDATE`. One scenario has six such tables, and none of their local rows was saved.
+The subscriber's previous and new rows then equal those of a `USING` clause that turns a published row into the inserted one, so only the relay can tell. It now reports the first insert that precedes the end of the rewrite's rows
+(`HasInserts`), as it reported the updated columns. The groups consist only of values that the transaction has neither converted nor updated, and in the extreme the whole table is one group.
+After an insert, an unlogged period, or in a change log before version 4, which does not mark the rows of a rewrite, no count is a proof, and every row without an equal new row is saved.
+That costs nothing for a widening, and saves the whole table for an `INSERT` that a `USING` clause follows in one transaction. Sending the number of inserts would not suffice, because it does not tell their groups.
+A local edit of a row whose key remains is overwritten, as by an `UPDATE` of the publisher.
 Staging writes the table twice more, unlogged, and hashes both versions. In one run on a busy machine, which is only a hint, `ALTER id TYPE bigint` of 500,000 rows took 6.4 s, and 1.9 s at 10f5c061.
 A cheaper design could save only digests and texts of the previous rows, and insert the new rows directly. It was not built.
 

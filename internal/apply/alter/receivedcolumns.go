@@ -54,7 +54,10 @@ func (e columnEditor) checkResyncedTable(change *schema.TableChange, received st
 	if err = cmp.Or(e.checkOwnColumns(change, received), err); err != nil {
 		return err
 	}
-	return e.checkTreeColumns(change, received)
+	if err = e.checkTreeColumns(change, received); err != nil {
+		return err
+	}
+	return e.checkResyncedRelatives(change, received)
 }
 
 // requireNoOverwrittenColumn is checkOwnColumns for a table that returns to the slice.

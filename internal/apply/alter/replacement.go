@@ -39,14 +39,14 @@ func (e *ddlRunner) installTableRewrite(staged *tableRewrite) error {
 			staged.triggers.SelectColumns(staged.previous.ListRewrittenColumns(staged.change, true))...)
 		if areEqual, err := e.compareTableRewrite(staged, slices.Compact(slices.Sorted(slices.Values(columns)))); err != nil {
 			return err
-		} else if !areEqual || staged.hasUpdates {
+		} else if !areEqual || staged.hasUpdates() {
 			return newTriggerError(staged.change, staged.previous, "the rows of its rewrite have other changes too, which its triggers must see")
 		}
 	}
 	if err := e.saveSurplusRows(staged); err != nil || staged.table == nil {
 		return err
 	}
-	endSQL, err := e.suspendConstraints(staged, staged.previous.ListRewrittenColumns(staged.change, staged.hasUpdates))
+	endSQL, err := e.suspendConstraints(staged, staged.previous.ListRewrittenColumns(staged.change, staged.hasUpdates()))
 	if err == nil {
 		err = e.writeWithoutTriggers(staged, func() error { return e.insertTableRewrite(staged) })
 	}
@@ -103,7 +103,7 @@ func (e *ddlRunner) compareTableRewrite(staged *tableRewrite, columns []string) 
 
 // saveSurplusRows saves the previous rows that have no later version, such as those that the subscriber has inserted.
 func (e *ddlRunner) saveSurplusRows(staged *tableRewrite) error {
-	rowsSQL := staged.previous.FormatSurplusRows(staged.change, staged.previousName.Quote(), staged.formatStagedRows(), staged.hasUpdates || staged.triggers.MayChangeRows)
+	rowsSQL := staged.previous.FormatSurplusRows(staged.change, staged.previousName.Quote(), staged.formatStagedRows(), staged.rowChanges, staged.triggers.MayChangeRows)
 	saver := target.Saver{SubscriptionID: int64(e.Store.ID), ColumnTable: staged.previousName.Quote()}
 	return e.executeSQL(target.FormatBulkExecution(saver.ListStagedReadStatements(staged.previous.OID, rowsSQL, target.SaveDeleted)))
 }

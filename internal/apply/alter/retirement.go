@@ -68,7 +68,7 @@ func (e tableClaimer) checkReturningTables() (missedChanges []*missedChange, err
 		}
 		if err == nil {
 			var missed *missedChange
-			if missed, err = e.readRelativeChange(change, table); missed != nil {
+			if missed, err = columnEditor(e).readRelativeChange(change, table); missed != nil {
 				missedChanges = append(missedChanges, missed)
 			}
 		}

@@ -57,9 +57,8 @@ func (e *Editor) ApplySchemaChange(message entry.Message) error {
 		changed := e.schema.changedTables[parsed[0].GetTableOID()]
 		if parsed[0].EndsTableRewrite {
 			return e.FinishTableRewrite(changed)
-		} else if len(parsed[0].UpdatedColumns) > 0 {
-			changed.markColumnsUpdated(parsed[0].UpdatedColumns)
 		}
+		changed.addRewriteNotice(&parsed[0])
 		return nil
 	}
 	changes := make([]*schema.TableChange, len(parsed))

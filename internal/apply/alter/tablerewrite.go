@@ -31,7 +31,7 @@ type tableRewrite struct {
 	previous                 *ddl.Table
 	// isCommitted is false if the entry has created the table, so that no repair SQL can refer to it.
 	isCommitted bool
-	hasUpdates  bool // its transaction has updated rows before the rewrite
+	rowChanges  ddl.RowChanges
 
 	// table and staging are nil until the first row.
 	table, staging *target.Table
@@ -191,13 +191,21 @@ func newLostValuesError(change *schema.TableChange, table *ddl.Table, reason str
 		reason, ddl.JoinIdentifiers(names), manualConversionRemedy, remedy).WithTable(table.Name).WithRepairSQL(strings.Join(statements, "; "))
 }
 
-// markColumnsUpdated passes schema.TableChange.UpdatedColumns to the table rewrite of a table, which may be nil.
-func (c *changedTable) markColumnsUpdated(numbers []int16) {
-	if c != nil && c.tableRewrite != nil {
-		c.tableRewrite.hasUpdates = true
-		c.tableRewrite.pairing.MarkColumnsUpdated(numbers)
+// addRewriteNotice passes the row changes that notice reports to the table rewrite of a table, which may be nil.
+func (c *changedTable) addRewriteNotice(notice *schema.TableChange) {
+	if c == nil || c.tableRewrite == nil {
+		return
+	}
+	rowChanges := &c.tableRewrite.rowChanges
+	rowChanges.HasInserts = rowChanges.HasInserts || notice.HasInserts
+	if len(notice.UpdatedColumns) > 0 {
+		rowChanges.UpdatedColumns = append(rowChanges.UpdatedColumns, notice.UpdatedColumns...)
+		c.tableRewrite.pairing.MarkColumnsUpdated(notice.UpdatedColumns)
 	}
 }
+
+// hasUpdates reports whether the transaction has updated rows before the rewrite.
+func (r *tableRewrite) hasUpdates() bool { return len(r.rowChanges.UpdatedColumns) > 0 }
 
 // GetRowTable returns the table to which a row change is written.
 func (e *Editor) GetRowTable(kind entry.MessageKind, id schema.TableID) (*target.Table, error) {

@@ -98,21 +98,42 @@ func (t *Table) formatComparedDigest(change *schema.TableChange, columns []strin
 	}))
 }
 
-// FormatSurplusRows returns the text after FROM that selects each row t of previous which may have no later version in staged.
-// A rewrite keeps the number of rows that have the same key, or the same unconverted values if it converts the key and hasOtherChanges
-// is false. Of a group that has lost rows, the text selects those without an equal new row.
-func (t *Table) FormatSurplusRows(change *schema.TableChange, previous, staged string, hasOtherChanges bool) string {
-	groupColumns := t.ListRewrittenColumns(change, false)
-	if key := t.listKeyColumns(change); key != nil && (hasOtherChanges || !slices.ContainsFunc(key, func(column schema.Column) bool { return isConverted(change, column) })) {
-		groupColumns = nil
-		for _, column := range key {
-			groupColumns = append(groupColumns, column.Name)
+// RowChanges describes the changes of a transaction that only the new rows of its rewrite show.
+type RowChanges struct {
+	UpdatedColumns []int16 // as in schema.TableChange
+	HasInserts     bool
+}
+
+// listGroupColumns returns columns by whose values a transaction without inserts cannot have added a row to any group: the key if the
+// transaction has kept that, and otherwise all columns that it has kept. The subscriber's triggers can have changed only other columns than the key.
+func (t *Table) listGroupColumns(change *schema.TableChange, updatedColumns []int16, mayTriggersChangeRows bool) (names []string) {
+	mayHaveChanged := func(column schema.Column) bool {
+		return t.lacksPreviousValues(change, column) || mayBeConverted(change, column) || slices.Contains(updatedColumns, column.Number)
+	}
+	columns := t.listKeyColumns(change)
+	if !mayTriggersChangeRows && (columns == nil || slices.ContainsFunc(columns, mayHaveChanged)) {
+		columns = change.After.Table.Columns
+	}
+	for _, column := range columns {
+		if !mayHaveChanged(column) {
+			names = append(names, column.Name)
 		}
 	}
-	group, content := t.formatComparedDigest(change, groupColumns), t.formatComparedDigest(change, t.ListRewrittenColumns(change, true))
+	return names
+}
+
+// FormatSurplusRows returns the text after FROM that selects each row t of previous which may have no later version in staged.
+// Those are the rows without an equal new row, except in a group of listGroupColumns that has provably lost no row.
+func (t *Table) FormatSurplusRows(change *schema.TableChange, previous, staged string, rowChanges RowChanges, mayTriggersChangeRows bool) string {
+	content := t.formatComparedDigest(change, t.ListRewrittenColumns(change, true))
+	hasNoEqualRow := content + " IN (" + formatCountComparison(content, previous, staged, ">") + ")"
+	if rowChanges.HasInserts || change.Rewrite.WasUnlogged { // an inserted row can take the place of a local row in every count
+		return previous + " t WHERE " + hasNoEqualRow
+	}
+	group := t.formatComparedDigest(change, t.listGroupColumns(change, rowChanges.UpdatedColumns, mayTriggersChangeRows))
 	// EXISTS omits the second comparison if no group has lost a row.
 	return "(WITH surplus AS MATERIALIZED (" + formatCountComparison(group, previous, staged, ">") + ") SELECT * FROM " + previous +
-		" WHERE EXISTS (TABLE surplus) AND " + group + " IN (TABLE surplus) AND " + content + " IN (" + formatCountComparison(content, previous, staged, ">") + ")) t"
+		" WHERE EXISTS (TABLE surplus) AND " + group + " IN (TABLE surplus) AND " + hasNoEqualRow + ") t"
 }
 
 // formatCountComparison returns a query for the values of digest whose row counts in first and in second satisfy operator.

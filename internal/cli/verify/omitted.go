@@ -11,29 +11,8 @@ import (
 	"pgfanout/internal/publication"
 )
 
-// RequireNoOmittedRows fails if an unlogged or foreign partition of target has rows of the slice, or may have.
-func RequireNoOmittedRows(ctx context.Context, options Options, target *publication.Table) error {
-	subscriber, err := sqlconn.ConnectSubscriber(ctx, options.Subscription, "", nil)
-	if err != nil {
-		return err
-	}
-	s, err := openSession(ctx, options, subscriber)
-	if err != nil {
-		return err
-	}
-	defer s.close()
-	result := s.newResult(target)
-	if _, err = s.newComparison(ctx, target, result); result.OmittedCount > 0 {
-		return fmt.Errorf("table %s lacks %d rows: %s", result.Table, result.OmittedCount, result.Note)
-	}
-	if result.HasUnreadablePartition {
-		return fmt.Errorf("table %s may lack rows: %s", result.Table, result.Note)
-	}
-	return err
-}
-
-// VisitUnloggedPartitions calls report for each published.UnloggedPartition that has rows.
-func VisitUnloggedPartitions(ctx context.Context, publisher *published.Publisher, subscription *config.Subscription, report func(*Result) error) error {
+// visitUnloggedPartitions calls report for each published.UnloggedPartition that has rows.
+func visitUnloggedPartitions(ctx context.Context, publisher *published.Publisher, subscription *config.Subscription, report func(*Result) error) error {
 	targets, err := publisher.ResolveTargets(subscription)
 	if err != nil {
 		return err

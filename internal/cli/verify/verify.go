@@ -104,7 +104,7 @@ type Options struct {
 	MaxDifferences int
 	// ReportsKeptRows ignores what the subscriber has recorded about rows that it keeps, and its other writers.
 	ReportsKeptRows bool
-	// ComparesParents adds a Result for each parent with misattached partitions, and those of VisitUnloggedPartitions. It requires the subscription's store.
+	// ComparesParents adds a Result for each parent with misattached partitions, and those of visitUnloggedPartitions. It requires the subscription's store.
 	ComparesParents bool
 	// LockTimeout limits each wait for a lock on either server; 0 means no limit.
 	LockTimeout time.Duration
@@ -250,7 +250,7 @@ func compareRemainingTables(ctx context.Context, options Options, reported map[s
 	if err := s.reportParents(ctx, report); err != nil {
 		return err
 	}
-	return VisitUnloggedPartitions(ctx, s.publisher, s.Subscription, report)
+	return visitUnloggedPartitions(ctx, s.publisher, s.Subscription, report)
 }
 
 // isOutdated reports whether the publisher is known to have altered target since the session began.

@@ -103,15 +103,17 @@ type TableChange struct {
 	// UpdatedColumns is set in a change without another effect. It lists the numbers of the columns whose values may have
 	// passed to other rows by changes that the stream omits, because a rewrite follows.
 	UpdatedColumns []int16
+	// HasInserts is set in a change without another effect. Rows that the transaction has inserted may be among those of the table's rewrite.
+	HasInserts bool
 	// EndsTableRewrite is set in a change without another effect. The inserts that follow are not rows of the table's rewrite.
 	EndsTableRewrite bool
-	// Relatives has the ancestors and Partitions of a table that enters the slice with RowsCopied.
+	// Relatives has the ancestors and Partitions of a table with RowsCopied and no Before.
 	Relatives []Relative
 }
 
 // IsTableRewriteNotice reports whether the change only describes the rows of a rewrite that an earlier change has announced.
 func (c *TableChange) IsTableRewriteNotice() bool {
-	return len(c.UpdatedColumns) > 0 || c.EndsTableRewrite
+	return len(c.UpdatedColumns) > 0 || c.HasInserts || c.EndsTableRewrite
 }
 
 // HasEffect reports whether a subscriber may have to do anything.
@@ -204,7 +206,8 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	if change.After == nil { // subscribers store slice removals, so their encoding must remain that of 0.4.0
 		return dst
 	}
-	return codec.AppendList(codec.AppendBool(dst, change.Rewrite.MayLackConversions), change.Relatives, appendRelative)
+	dst = codec.AppendBool(codec.AppendBool(dst, change.Rewrite.MayLackConversions), change.HasInserts)
+	return codec.AppendList(dst, change.Relatives, appendRelative)
 }
 
 // ReadTableChange reads a value written by AppendTableChange.
@@ -235,6 +238,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 	}
 	if change.After != nil {
 		change.Rewrite.MayLackConversions = r.ReadBool()
+		change.HasInserts = r.ReadBool()
 		change.Relatives = codec.ReadList(r, readRelative)
 	}
 	hasBothVersions := change.Before != nil && change.After != nil

@@ -18,12 +18,15 @@ query_publisher "CREATE TABLE event (id int) PARTITION BY LIST (id); CREATE TABL
   ALTER PUBLICATION p SET TABLE event WHERE (id < 2); CREATE ROLE application; ALTER TABLE event OWNER TO application; ALTER TABLE event_1 OWNER TO application"
 is_control || query_publisher "CREATE EXTENSION postgres_fdw; CREATE SERVER archive FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '$PUBLISHER_PORT');
   CREATE FOREIGN TABLE event_0 PARTITION OF event FOR VALUES IN (0) SERVER archive" || fail_setup "foreign partition"
-PUBLISHER_DSN="$(format_dsn "$PUBLISHER_PORT") user=pgfanout" start_replication
+PUBLISHER_DSN="$(format_dsn "$PUBLISHER_PORT") user=pgfanout" write_config
+start_relay; start_applier
+"$PGFANOUT" wait --lsn 0/1 --timeout 30s || fail_setup "initial copy"
 query_subscriber "DELETE FROM event"
 "$PGFANOUT" verify s; [ $? = 7 ] || record_fault "verify did not report the missing row"
 "$PGFANOUT" repair s || record_fault "repair failed"
 has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM event" 1 || record_fault "repair did not insert the missing row"
 if ! is_control; then
+  "$PGFANOUT" wait --timeout 30s; [ $? = 7 ] || record_fault "wait did not report the foreign partition"
   "$PGFANOUT" verify s && record_fault "verify succeeded without reading the foreign partition"
   "$PGFANOUT" promote s >promote.log 2>&1 && record_fault "promote succeeded without reading the foreign partition"
   grep "CREATE USER MAPPING" promote.log || record_fault "promote names no remedy"
