@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"pgfanout/internal/protocol"
@@ -295,6 +296,53 @@ func TestSegmentThatChangesAfterItsScanIsRefused(t *testing.T) {
 	f.setRelayKey("restore_command", fmt.Sprintf("%s && if [ %%f = %s ]; then printf $$ | dd of=%%p bs=1 seek=900000 conv=notrunc; fi", f.archive.GetRestoreCommand(), name))
 	f.startRelays()
 	f.requireStall("archived segment " + name + " has changed since it was verified")
+}
+
+// The command blocks at the second restore of a segment, when the scan has already reached the publisher's WAL.
+func TestPublisherRemovesMoreWALWhileRelayRestores(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixture(t, 0, false, 1)
+	f.killRelays()
+	var name string
+	for range 8 {
+		name = writeSegment(t, f.Publisher, "genuine")
+	}
+	removeWAL(t, f.Publisher)
+	directory := t.TempDir()
+	f.setRelayKey("restore_command", fmt.Sprintf("cd %s; if [ %%f = %s ] && ! mkdir scanned; then echo $$ > pid; until [ -e resumed ]; do sleep 0.05; done; fi; %s",
+		directory, name, f.archive.GetRestoreCommand()))
+	waitForBlock := func() (pid int) {
+		f.startRelays()
+		waitUntil(t, func(ctx context.Context) error {
+			result, err := f.RunCommand(ctx, "status")
+			if expected := "relay1 is restoring: the publisher has removed WAL that the relay needs, so it is decoding archived segment " + name; !strings.Contains(result.Stdout, expected) {
+				return errors.Join(err, fmt.Errorf("expected %q, actual %+v", expected, result))
+			}
+			text, _ := os.ReadFile(directory + "/pid") // Sscan fails until the file is complete
+			_, err = fmt.Sscan(string(text), &pid)
+			return err
+		})
+		return pid
+	}
+	pid := waitForBlock()
+	requireNoError(t, f.Relays[0].Stop(t.Context()))
+	if err := syscall.Kill(pid, 0); !errors.Is(err, syscall.ESRCH) {
+		t.Fatalf("process %d of restore_command: expected its end with the relay, actual %v", pid, err)
+	}
+
+	for range 8 {
+		writeSegment(t, f.Publisher, "genuine")
+	}
+	previousName := name
+	name = writeSegment(t, f.Publisher, "genuine")
+	removeWAL(t, f.Publisher)
+	requireNoError(t, errors.Join(os.Remove(directory+"/scanned"), os.Remove(directory+"/pid")))
+	f.setRelayKey("restore_command", strings.Replace(f.Relays[0].Keys["restore_command"].(string), previousName, name, 1))
+	waitForBlock()
+	insertItems(t, f.Publisher, 10)
+	removeWAL(t, f.Publisher)
+	requireNoError(t, os.WriteFile(directory+"/resumed", nil, 0o600))
+	f.requireRecovery()
 }
 
 func TestRestoreCommandAddedAfterOutageSavesSlots(t *testing.T) {
