@@ -130,25 +130,30 @@ func (f *Filter) processIdentityUpdate(dst []byte, r *route, message entry.Messa
 	return dst, nil
 }
 
-// mergeTuples sets mergedTuple to the new tuple, with each unchanged TOAST value of the replica
+// mergeTuples sets mergedTuple to the result of appendMergedTuple.
+func (f *Filter) mergeTuples(r *route, row entry.Row) (err error) {
+	f.mergedTuple, err = r.appendMergedTuple(f.mergedTuple[:0], row)
+	return err
+}
+
+// appendMergedTuple appends the new tuple, with each unchanged TOAST value of the replica
 // identity taken from the old tuple.
-func (f *Filter) mergeTuples(r *route, row entry.Row) error {
+func (r *route) appendMergedTuple(dst entry.Tuple, row entry.Row) (entry.Tuple, error) {
 	if err := row.Old.Split(r.values); err != nil {
-		return err
+		return dst, err
 	}
-	f.mergedTuple = f.mergedTuple[:0]
 	for index, oldValue := range r.values {
 		value, rest, err := row.New.CutValue()
 		if err != nil {
-			return err
+			return dst, err
 		}
 		if value.IsUnchanged() && r.input.Columns[index].IsKey {
 			value = oldValue
 		}
-		f.mergedTuple = append(f.mergedTuple, value...)
+		dst = append(dst, value...)
 		row.New = rest
 	}
-	return nil
+	return dst, nil
 }
 
 func (f *Filter) failEvaluation(dst []byte, r *route, cause error) ([]byte, error) {
@@ -182,6 +187,16 @@ func (f *Filter) appendRow(dst []byte, r *route, kind entry.MessageKind, row ent
 	}
 	dst = f.defineOutput(dst, r)
 	start := len(dst)
+	dst, err = r.appendMessage(dst, kind, row)
+	if err != nil && errors.Is(err, errOutdatedValue) {
+		return f.failChange(dst[:start], r, r.wrapError(failure.New(failure.CodeOutdatedValue, "%v", err))), nil
+	}
+	return dst, err
+}
+
+// appendMessage appends a row message with the published values of row.
+func (r *route) appendMessage(dst []byte, kind entry.MessageKind, row entry.Row) (_ []byte, err error) {
+	start := len(dst)
 	dst = entry.StartRow(dst, kind, r.output.ID)
 	if len(row.Old) > 0 || kind == entry.MessageDelete {
 		dst, err = r.appendTuple(dst, row.Old)
@@ -191,9 +206,6 @@ func (f *Filter) appendRow(dst []byte, r *route, kind entry.MessageKind, row ent
 	}
 	if kind != entry.MessageDelete && err == nil {
 		dst, err = r.appendTuple(dst, row.New)
-	}
-	if err != nil && errors.Is(err, errOutdatedValue) {
-		return f.failChange(dst[:start], r, r.wrapError(failure.New(failure.CodeOutdatedValue, "%v", err))), nil
 	}
 	return entry.FinishMessage(dst, start), err
 }

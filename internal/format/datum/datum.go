@@ -120,6 +120,9 @@ func AppendText(dst []byte, t *schema.Type, data []byte) ([]byte, error) {
 		if base.size > 0 && len(data) != base.size {
 			return nil, newMalformedError(t.Name, data)
 		}
+		if t == localizedMoney {
+			return appendLocalizedMoney(dst, data), nil
+		}
 		return base.appendText(dst, data)
 	}
 	switch t.Kind {
