@@ -13,7 +13,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Subscription {{ $labels.subscription }} has lost its slot"
-          description: "Read the reason in `pgfanout status`. Unless it names a way to save the slot, run `pgfanout resync {{ $labels.subscription }}`."
+          description: "Read the reason in `pgfanout status`. Unless it names a way to save the slot, run `pgfanout resync {{ $labels.subscription }}`, or drop the slot of a consumer."
 
       - alert: PgfanoutSubscriptionStopped
         expr: max by (subscription, state) (pgfanout_slot_state{state=~"conflict|blocked"}) == 1
@@ -51,7 +51,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Subscription {{ $labels.subscription }} is disconnected"
-          description: "Start its applier, or read the applier's log."
+          description: "Start its applier or the consumer's client, or read that process's log."
 
       - alert: PgfanoutSubscriptionLagging
         expr: |

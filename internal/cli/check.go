@@ -23,6 +23,7 @@ func (a *application) newCheckCommand() *cobra.Command {
 
 It covers settings, privileges, replica identities, types, row filters, the subscribers' tables,
 subscribers that share a cluster, and the two-phase rate that each subscriber's flush time allows.
+Without a NAME, it also examines each consumer, and what its role can read beyond its publications.
 It changes no data or setting, and needs no running relay. The exit code is 7 if there is an error.`,
 		Example:           "  pgfanout check\n  pgfanout check warehouse_1 --create-tables",
 		ValidArgsFunction: a.completeNames(listSubscriptionNames),
@@ -30,6 +31,9 @@ It changes no data or setting, and needs no running relay. The exit code is 7 if
 			options.Subscriptions, err = selectSubscriptions(cfg, names)
 			if err != nil {
 				return err
+			}
+			if len(names) == 0 {
+				options.Consumers = cfg.Consumers
 			}
 			findings := check.Run(ctx, cfg, options)
 			if err := errors.Join(ctx.Err(), printFindings(a.console, findings, isJSON)); err != nil {

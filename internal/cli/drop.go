@@ -28,7 +28,9 @@ func (a *application) newDropCommand() *cobra.Command {
 The subscriber keeps its rows, and its position is deleted. Its prepared transactions get the
 publisher's verdicts. drop refuses if one has none yet, or was committed after a transaction that the
 subscriber lacks. Run drop first and then remove the [[subscription]] table, because the table's dsn
-is needed to reach the subscriber.`,
+is needed to reach the subscriber.
+
+The NAME of a consumer's slot is CONSUMER/SLOT. drop does not contact the consumer's client.`,
 		Example: "  pgfanout drop warehouse_1",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, names []string) error {
@@ -47,7 +49,14 @@ func dropSubscription(ctx context.Context, output console, cfg *config.Config, n
 	defer relays.Close()
 	subscription, lookupErr := cfg.GetSubscription(name)
 	collector := status.Collector{Config: cfg, Relays: relays}
-	current := collector.Collect(ctx).GetSubscription(name)
+	report := collector.Collect(ctx)
+	if consumerSlot := report.GetConsumerSlot(name); consumerSlot != nil {
+		if consumerSlot.State == protocol.StateStreaming && !isForced {
+			return fmt.Errorf("a client is streaming slot %s from relay %s; stop the client, or pass --force", name, consumerSlot.Relay)
+		}
+		return dropSlot(ctx, output, relays, name)
+	}
+	current := report.GetSubscription(name)
 	if lookupErr != nil && current == nil {
 		return fmt.Errorf("no reachable relay has a slot of that name, and %w", lookupErr)
 	}

@@ -102,7 +102,7 @@ Exit codes: 0 success, 1 error, 2 wrong usage, 3 slot lost, 4 applier superseded
 	flags.StringVarP(&a.configPath, "config", "c", cmp.Or(os.Getenv("PGFANOUT_CONFIG"), "pgfanout.toml"), "the configuration `FILE`; $PGFANOUT_CONFIG sets the default")
 	flags.StringVar(&a.logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&a.logLevel, "log-level", "info", "debug, info, warn or error")
-	addGroup(root, "Set up:", a.newInitCommand(), a.newCheckCommand(), a.newCredentialsCommand())
+	addGroup(root, "Set up:", a.newInitCommand(), a.newCheckCommand(), a.newCredentialsCommand(), a.newPasswordVerifierCommand())
 	addGroup(root, "Run:", a.newUpCommand(), a.newRelayCommand(), a.newApplyCommand())
 	addGroup(root, "Observe:", a.newStatusCommand(), a.newWaitCommand(), a.newVerifyCommand(), a.newDumpCommand())
 	addGroup(root, "Repair:", a.newRepairCommand(), a.newSkipCommand(), a.newResyncCommand(), a.newDropCommand())

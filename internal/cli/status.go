@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
+	"pgfanout/internal/publisher/slot"
 )
 
 const clearScreen = "\x1b[H\x1b[2J"
@@ -32,6 +34,7 @@ func (a *application) newStatusCommand() *cobra.Command {
 		Use:   "status [NAME...]",
 		Short: "Show the state, lag and problems of the subscriptions and relays",
 		Long: `Show the state and lag of each subscription and relay, and for a stop its cause and the next command.
+A NAME selects a subscription, a consumer, or one slot of a consumer as CONSUMER/SLOT.
 
 Rates need two samples, --interval apart. --json takes one sample unless --interval or --watch is
 given. The exit code is 0 if all is healthy, 3 if a slot is lost, 5 if a subscription is in conflict
@@ -57,10 +60,15 @@ partition has rows of a slice.`,
 }
 
 func showStatus(ctx context.Context, output console, cfg *config.Config, names []string, options statusOptions) error {
-	collector, err := newCollector(cfg, names)
+	collector, err := newCollector(cfg, slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		consumer, _, _ := slot.SplitConsumerSlotName(name)
+		_, err := cfg.GetConsumer(consumer)
+		return err == nil
+	}))
 	if err != nil {
 		return err
 	}
+	collector.Names = names
 	defer collector.Relays.Close()
 	report := collector.Collect(ctx)
 	for needsSample := options.needsRates || options.shouldWatch; ; {

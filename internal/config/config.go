@@ -28,6 +28,7 @@ type Config struct {
 	Publisher     Publisher      `toml:"publisher"`
 	Relays        []Relay        `toml:"relay"`
 	Subscriptions []Subscription `toml:"subscription"`
+	Consumers     []Consumer     `toml:"consumer"`
 }
 
 // Publisher is the [publisher] table.
@@ -46,6 +47,8 @@ type Relay struct {
 	Machine string `toml:"machine"`
 	// MetricsAddress serves /metrics and /healthz; empty disables them.
 	MetricsAddress string `toml:"metrics_address"`
+	// PgoutputAddress is the address to bind for the consumers; empty disables them on this relay.
+	PgoutputAddress string `toml:"pgoutput_address"`
 	// SegmentSize is the size at which the change log starts a new segment; 0 selects the default.
 	SegmentSize ByteSize `toml:"segment_size"`
 	// BufferSize is the memory for open transactions, above which they spill; 0 selects the default.

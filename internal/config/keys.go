@@ -29,6 +29,7 @@ var tableTypes = map[string]reflect.Type{
 	"publisher":    reflect.TypeFor[Publisher](),
 	"relay":        reflect.TypeFor[Relay](),
 	"subscription": reflect.TypeFor[Subscription](),
+	"consumer":     reflect.TypeFor[Consumer](),
 }
 
 func (s *source) addErrorAtLine(line int, format string, arguments ...any) {
@@ -112,7 +113,7 @@ func formatHeader(table string) string {
 func (s *source) checkHeader(table string, isArray bool, line int) {
 	switch {
 	case table == "" || tableTypes[table] == nil:
-		s.addErrorAtLine(line, "unknown table %q: write [publisher], [[relay]] or [[subscription]]", table)
+		s.addErrorAtLine(line, "unknown table %q: write [publisher], [[relay]], [[subscription]] or [[consumer]]", table)
 	case isArray == (table == "publisher"):
 		s.addErrorAtLine(line, "wrong number of brackets: write %s", formatHeader(table))
 	}

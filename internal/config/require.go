@@ -31,5 +31,9 @@ func (c *Config) RequireDataDirectory(relay *Relay) error {
 
 // RequireRelayKeys returns an error unless the file has every key that the relay's process needs.
 func (c *Config) RequireRelayKeys(relay *Relay) error {
-	return errors.Join(c.RequirePublisherDSN(), c.RequireDataDirectory(relay))
+	err := errors.Join(c.RequirePublisherDSN(), c.RequireDataDirectory(relay))
+	for index := 0; index < len(c.Consumers) && relay.PgoutputAddress != ""; index++ {
+		err = errors.Join(err, c.RequireConsumerKeys(&c.Consumers[index]))
+	}
+	return err
 }

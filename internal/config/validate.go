@@ -49,6 +49,9 @@ func (s *source) validateConfig(config *Config) {
 	for index := range config.Subscriptions {
 		v.validateSubscription(fmt.Sprintf("subscription.%d.", index), &config.Subscriptions[index])
 	}
+	for index := range config.Consumers {
+		v.validateConsumer(fmt.Sprintf("consumer.%d.", index), &config.Consumers[index])
+	}
 }
 
 func (v validator) validateRelay(prefix string, relay *Relay, hasCredentials bool) {
@@ -61,6 +64,7 @@ func (v validator) validateRelay(prefix string, relay *Relay, hasCredentials boo
 	v.checkSize(prefix+"buffer_size", relay.BufferSize)
 	v.validateRestoreCommand(prefix, relay)
 	v.checkMetricsAddress(prefix, relay.Machine, relay.MetricsAddress)
+	v.checkPgoutputAddress(prefix, relay, hasCredentials)
 	if !v.checkAddress(prefix+"address", relay.Address) {
 		return
 	}
@@ -93,17 +97,21 @@ func (v validator) validateSubscription(prefix string, subscription *Subscriptio
 		}
 		v.checkMetricsAddress(prefix, machine, subscription.MetricsAddress)
 	}
-	if len(subscription.Publications) == 0 || slices.Contains(subscription.Publications, "") {
-		v.addError(prefix+"publications", `subscription %q needs the names of its publications, such as publications = ["region_1"]`, subscription.Name)
-	}
-	for _, publication := range subscription.Publications {
-		v.checkUnique(prefix+"publications", "publication", prefix, publication)
-	}
+	v.checkPublications(prefix, fmt.Sprintf("subscription %q", subscription.Name), subscription.Publications)
 	checkChoice(v, prefix, "schema_changes", subscription.SchemaChanges, SchemaChangesAdditive, SchemaChangesAll, SchemaChangesNone)
 	checkChoice(v, prefix, "removed_partitions", subscription.RemovedPartitions, RemovedPartitionsDelete, RemovedPartitionsKeep)
 	v.checkConnectionCount(prefix, "max_connections", subscription.MaxConnections)
 	v.checkConnectionCount(prefix, "max_copy_connections", subscription.MaxCopyConnections)
 	v.checkSize(prefix+"max_copy_rate", subscription.MaxCopyRate)
+}
+
+func (v validator) checkPublications(prefix, owner string, publications []string) {
+	if len(publications) == 0 || slices.Contains(publications, "") {
+		v.addError(prefix+"publications", `%s needs the names of its publications, such as publications = ["region_1"]`, owner)
+	}
+	for _, publication := range publications {
+		v.checkUnique(prefix+"publications", "publication", prefix, publication)
+	}
 }
 
 func (v validator) checkConnectionCount(prefix, key string, count int) {

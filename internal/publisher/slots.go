@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -20,13 +21,21 @@ type SlotChange struct {
 // notLostFormat stores RewoundLSN and ReleasedLSN in the column lost_reason.
 const notLostFormat = "not lost; rewound from %d; released to %d"
 
-// encodeSlot stores AnchorLSN, RewoundLSN and ReleasedLSN in the columns that only a lost slot needs. A new column
+// consumerSeparator precedes slot.Slot.Consumer, as JSON, at the end of that text.
+const consumerSeparator = "; consumer "
+
+// encodeSlot stores AnchorLSN, RewoundLSN, ReleasedLSN and Consumer in the columns that only a lost slot needs. A new column
 // would stop every built-in subscription to FOR ALL TABLES, whose copy of the table lacks it.
 func encodeSlot(current slot.Slot) slot.Slot {
 	if current.State != slot.StateLost {
 		current.LostLSN = current.AnchorLSN
-		if current.RewoundLSN != 0 || current.ReleasedLSN != 0 {
+		hasConsumer := current.Consumer != slot.ConsumerState{}
+		if current.RewoundLSN != 0 || current.ReleasedLSN != 0 || hasConsumer {
 			current.LostReason = fmt.Sprintf(notLostFormat, current.RewoundLSN, current.ReleasedLSN)
+		}
+		if hasConsumer {
+			text, _ := json.Marshal(current.Consumer) // no value of its fields fails
+			current.LostReason += consumerSeparator + string(text)
 		}
 	}
 	return current
@@ -39,6 +48,9 @@ func decodeSlot(stored *slot.Slot) (err error) {
 	}
 	if stored.LostReason != "" {
 		_, err = fmt.Sscanf(stored.LostReason, notLostFormat, &stored.RewoundLSN, &stored.ReleasedLSN)
+	}
+	if _, text, hasConsumer := strings.Cut(stored.LostReason, consumerSeparator); hasConsumer {
+		err = errors.Join(err, json.Unmarshal([]byte(text), &stored.Consumer))
 	}
 	stored.AnchorLSN = stored.LostLSN
 	stored.LostLSN = 0

@@ -69,6 +69,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	w.writeGauge("pgfanout_relay_archive_failing", "1 if restore_command has failed its last test or stalls the relay, otherwise 0.",
 		map[bool]float64{true: 1}[local.ArchiveError != "" || local.AwaitsArchive])
 	writeToastMetrics(w, c.relay.toastValues.GetStatistics())
+	c.relay.writeConsumerMetrics(w)
 	for index := range status.Slots {
 		current := &status.Slots[index]
 		if local.State != protocol.RelayStreaming && (current.State == protocol.StateStreaming || current.State == protocol.StateCopying) {

@@ -111,7 +111,7 @@ func (p *replicator) requireNoOtherDeployment(ctx context.Context, claim publish
 	}
 	slots, err := p.slots.ReadSlots(ctx)
 	for _, current := range slots {
-		if _, err := p.config.getConfig().GetSubscription(current.Name); err != nil && current.IsRetainingLog() {
+		if !current.IsConfigured(p.config.getConfig()) && current.IsRetainingLog() {
 			return fmt.Errorf("%w: a new change log would lose slot %q, which is not in the configuration; %s, or run `pgfanout drop %[2]s`", errWaitingForPeer, current.Name, remedy)
 		}
 	}

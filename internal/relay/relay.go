@@ -3,7 +3,7 @@
 // Four activities run independently, so that a failure of one does not stop the others:
 //
 //   - replicate.go keeps WAL flowing into the log, and rebuild.go replaces data that cannot continue;
-//   - server.go and subscription.go serve appliers from whatever log is open;
+//   - server.go and subscription.go serve appliers from whatever log is open, and package pgoutput serves consumers;
 //   - maintenance.go stores slot positions and enforces retention;
 //   - packages hosts and peers watch the publisher's hosts and the other relays.
 //
@@ -33,6 +33,7 @@ import (
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
+	"pgfanout/internal/relay/pgoutput"
 	"pgfanout/internal/relay/slotstore"
 	"pgfanout/internal/relay/stream"
 	"pgfanout/internal/relay/toast"
@@ -66,6 +67,7 @@ type relay struct {
 
 	copyResources *stream.CopyResources
 	toastValues   *toast.Values
+	consumers     *pgoutput.Server
 
 	historyChecker
 	supervisor streamSupervisor
@@ -137,6 +139,7 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	r.toastValues = toast.New(toast.Options{FS: filesystem, DataDirectory: settings.DataDirectory, Logger: logger, GetPrimary: r.getFollowedPrimary})
 	r.historyChecker = historyChecker{store: r.store, slots: r.slots, hosts: r.hosts, health: &r.health}
 	r.supervisor = streamSupervisor{config: watcher, slots: r.slots, peers: r.peers, streams: &r.streams, health: &r.health, hosts: r.hosts, store: r.store}
+	r.consumers = newConsumerServer(r)
 	return r, nil
 }
 
@@ -157,6 +160,10 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 		return err
 	}
 	defer registry.Unregister(metrics)
+	serveConsumers, err := r.listenForConsumers()
+	if err != nil {
+		return err
+	}
 	defer r.peers.Close()
 	defer r.hosts.Close()
 	defer r.store.Close()
@@ -173,11 +180,13 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 		goroutines.Go(func() { task.Repeat(runCtx, interval, r.logger, description, operation) })
 	}
 	goroutines.Go(func() { stop(newServer(r).serveRequests(runCtx, listener)) })
+	goroutines.Go(func() { serveConsumers(runCtx) })
 	goroutines.Go(func() { r.hosts.Run(runCtx) })
 	goroutines.Go(func() { replication.run(runCtx) })
 	repeat(pollInterval, "maintain the slots", maintenance.maintainSlots)
 	repeat(registrationInterval, "register on the publisher", (&registrar{relay: r}).renewRegistration)
 	repeat(pollInterval, "supervise the streams", r.supervisor.superviseStreams)
+	repeat(pollInterval, "supervise the consumers", r.consumers.Supervise)
 	repeat(pollInterval, "make progress", (&progressMonitor{relay: r}).checkProgress)
 	repeat(pollInterval, "test restore_command", (&archiveProber{relay: r}).probeArchive)
 	repeat(scrubInterval, "verify the change log", maintenance.scrubLog)

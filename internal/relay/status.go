@@ -69,7 +69,7 @@ func (r *relay) getStatus() protocol.Status {
 	for _, current := range slots {
 		slotStatus := r.getSlotStatus(r.addUnrecordedLoss(current), &status.Relay)
 		slotStatus.IsLossStored = current.State == slot.StateLost
-		slotStatus.HasStream = r.streams.hasAdmittedStream(current)
+		slotStatus.HasStream = r.streams.hasAdmittedStream(current) || r.consumers.IsSlotHeld(current.Name)
 		slotStatus.Appliers = r.appliers.ListAppliers(current.Name, time.Now())
 		status.Slots = append(status.Slots, slotStatus)
 	}
@@ -83,7 +83,7 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 	}
 	status := protocol.SlotStatus{
 		Name: current.Name, Generation: protocol.Generation(current.Generation), Publications: current.Publications,
-		IsTwoPhase: current.IsTwoPhase, IsConfigured: configErr == nil, State: protocol.StateDisconnected,
+		IsTwoPhase: current.IsTwoPhase, IsConfigured: current.IsConfigured(r.config.getConfig()), State: protocol.StateDisconnected,
 		RestartLSN: current.RestartLSN, ConfirmedLSN: current.ConfirmedLSN, AppliedLSN: current.ConfirmedLSN,
 		RemainingLagBytes: local.MaxSlotLag, RemainingLogBytes: local.MaxLogSize, LostReason: current.LostReason, LostLSN: current.LostLSN,
 	}

@@ -34,7 +34,7 @@ const (
 // Finding is one result.
 type Finding struct {
 	Severity Severity `json:"severity"`
-	Subject  string   `json:"subject"` // "publisher", "relay NAME" or "subscription NAME"
+	Subject  string   `json:"subject"` // "publisher", "relay NAME", "subscription NAME" or "consumer NAME"
 	Message  string   `json:"message"`
 	Fix      string   `json:"fix"` // empty if Message includes it, or none is needed
 }
@@ -42,6 +42,7 @@ type Finding struct {
 // Options selects what to examine.
 type Options struct {
 	Subscriptions []*config.Subscription
+	Consumers     []config.Consumer
 	// WillCreateTables accepts missing tables, because the appliers run with --create-tables.
 	WillCreateTables bool
 }
@@ -72,6 +73,9 @@ func Run(ctx context.Context, cfg *config.Config, options Options) []Finding {
 	defer c.publisher.Close(ctx)
 	for _, subscription := range options.Subscriptions {
 		c.checkSubject("subscription "+subscription.Name, func() (string, error) { return c.checkSubscription(ctx, subscription) })
+	}
+	for _, consumer := range options.Consumers {
+		c.checkSubject("consumer "+consumer.Name, func() (string, error) { return c.checkConsumer(ctx, &consumer) })
 	}
 	return c.findings
 }

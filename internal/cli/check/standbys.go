@@ -75,7 +75,7 @@ func (c *checker) checkOtherHost(ctx context.Context, host *publisher.Host, prim
 func (c *checker) checkForeignSlots(ctx context.Context, conn *pgx.Conn) {
 	slots, _ := publisher.ReadSlots(ctx, conn) // the table is absent before the first start, and publisher.Check reports a missing privilege
 	for _, current := range slots {
-		if _, err := c.config.GetSubscription(current.Name); err != nil && current.IsRetainingLog() {
+		if !current.IsConfigured(c.config) && current.IsRetainingLog() {
 			c.addFinding(SeverityWarning, fmt.Sprintf("the database has slot %q, which is not in this file; a relay with an empty data_directory does not replace the relays that serve it", current.Name),
 				fmt.Sprintf("use one file for all relays and subscriptions of a database, or run `pgfanout drop %s`", current.Name))
 		}

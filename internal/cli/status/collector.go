@@ -48,6 +48,9 @@ func (c *Collector) Collect(ctx context.Context) *Report {
 	report.Subscriptions = slices.DeleteFunc(report.Subscriptions, func(s Subscription) bool {
 		return len(c.Names) > 0 && !slices.Contains(c.Names, s.Name)
 	})
+	report.ConsumerSlots = slices.DeleteFunc(report.ConsumerSlots, func(s ConsumerSlot) bool {
+		return len(c.Names) > 0 && !slices.Contains(c.Names, s.Name) && !slices.Contains(c.Names, s.Consumer)
+	})
 	return report
 }
 

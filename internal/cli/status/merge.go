@@ -76,6 +76,7 @@ func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Tim
 	for _, name := range slices.Sorted(maps.Keys(slots)) {
 		report.Subscriptions = append(report.Subscriptions, newSubscription(slots[name], publisherLSN, report.getMaxRank(), now))
 	}
+	report.separateConsumerSlots()
 	for index := range report.Subscriptions {
 		subscription := &report.Subscriptions[index]
 		subscription.NextSteps = subscription.listNextSteps()

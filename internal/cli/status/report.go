@@ -19,6 +19,7 @@ const noRelayError = "no relay is reachable"
 type Report struct {
 	Time          time.Time      `json:"time"`
 	Subscriptions []Subscription `json:"subscriptions"`
+	ConsumerSlots []ConsumerSlot `json:"consumer_slots"`
 	Relays        []Relay        `json:"relays"`
 }
 
@@ -89,6 +90,9 @@ func (r *Report) GetHealth() Health {
 	for index := range r.Subscriptions {
 		health = max(health, r.Subscriptions[index].GetHealth())
 	}
+	for _, slot := range r.ConsumerSlots {
+		health = max(health, getStateHealth(slot.State))
+	}
 	if slices.ContainsFunc(r.Relays, func(relay Relay) bool { return relay.State != protocol.RelayStreaming }) {
 		health = max(health, Degraded)
 	}
@@ -96,10 +100,12 @@ func (r *Report) GetHealth() Health {
 }
 
 // GetHealth returns the health of the subscription.
-func (s *Subscription) GetHealth() Health {
+func (s *Subscription) GetHealth() Health { return getStateHealth(s.State) }
+
+func getStateHealth(state protocol.State) Health {
 	return map[protocol.State]Health{
 		protocol.StateDisconnected: Degraded, protocol.StateConflict: Stopped, protocol.StateBlocked: Stopped, protocol.StateLost: Lost,
-	}[s.State]
+	}[state]
 }
 
 // GetSubscription returns the subscription of the given name, or nil.

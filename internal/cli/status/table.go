@@ -20,8 +20,11 @@ func (r *Report) FormatTable() string {
 	for index := range r.Subscriptions {
 		rows = append(rows, r.Subscriptions[index].formatRow(r.Time))
 	}
-	writeRows(&text, rows)
-	text.WriteString("\n")
+	if len(r.Subscriptions) > 0 || len(r.ConsumerSlots) == 0 {
+		writeRows(&text, rows)
+		text.WriteString("\n")
+	}
+	r.writeConsumerRows(&text)
 	rows = [][]string{{"RELAY", "STATE", "ADDRESS", "END LSN", "LAG", "CHANGE LOG"}}
 	for _, relay := range r.Relays {
 		row := []string{relay.Name, string(relay.State), relay.Address, unknown, unknown, unknown}
@@ -51,6 +54,7 @@ func (r *Report) FormatTable() string {
 		r.Subscriptions[index].writeSavedRows(&text)
 		r.Subscriptions[index].writeAppliers(&text)
 	}
+	r.writeConsumerProblems(&text)
 	return text.String()
 }
 

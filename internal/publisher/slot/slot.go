@@ -51,6 +51,8 @@ type Slot struct {
 	ReleasedLSN pg.LSN `json:"released_lsn"`
 	LostReason  string `json:"lost_reason"`
 	LostLSN     pg.LSN `json:"lost_lsn"`
+	// Consumer is zero in a subscription's slot, and in a lost slot.
+	Consumer ConsumerState `json:"consumer,omitzero"`
 }
 
 // LostError reports that a subscriber cannot continue without a new copy.
@@ -150,6 +152,7 @@ func (s Slot) MarkLost(reason string, lsn pg.LSN) Slot {
 		s.AnchorLSN = 0
 		s.RewoundLSN = 0
 		s.ReleasedLSN = 0
+		s.Consumer = ConsumerState{}
 	}
 	return s
 }
@@ -157,7 +160,7 @@ func (s Slot) MarkLost(reason string, lsn pg.LSN) Slot {
 // IsEqual compares the fields of which every transition changes at least one.
 func (s Slot) IsEqual(other Slot) bool {
 	return s.HasSameState(other) && s.RestartLSN == other.RestartLSN && s.ConfirmedLSN == other.ConfirmedLSN && s.RewoundLSN == other.RewoundLSN &&
-		s.IsTwoPhase == other.IsTwoPhase && slices.Equal(s.Publications, other.Publications)
+		s.Consumer == other.Consumer && s.IsTwoPhase == other.IsTwoPhase && slices.Equal(s.Publications, other.Publications)
 }
 
 // HasSameState compares the name, the generation and the state.

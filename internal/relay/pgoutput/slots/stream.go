@@ -1,0 +1,146 @@
+package slots
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
+	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/pgoutput/changestream"
+)
+
+// Stream records the progress of one stream. Its methods, other than EnterTimeline, are safe for concurrent use.
+type Stream struct {
+	// StartLSN is the higher of the requested and the confirmed position.
+	StartLSN pg.LSN
+
+	lease  *Lease
+	record *streamRecord // guarded by the manager's mutex, as are the fields below
+	// progress describes the messages that the client may have received.
+	progress changestream.Progress
+	// pendingRestart is the oldest restart point that the client has not confirmed. It does not move while the client lags.
+	pendingRestart changestream.RestartPoint
+}
+
+// StartRequest describes a START_REPLICATION command.
+type StartRequest struct {
+	LSN        pg.LSN
+	IsTwoPhase bool
+	// Log is current. If it ends below LSN, then so did the publisher's WAL after the command had arrived.
+	Log     *changelog.Log
+	History publisher.History // of Log
+}
+
+// StartStream admits a client's position, or marks the slot as lost if that position is not part of the publisher's history.
+func (l *Lease) StartStream(ctx context.Context, request StartRequest) (*Stream, error) {
+	m := l.manager
+	if err := m.checkSentAnchor(ctx, l.name, request.Log); err != nil {
+		return nil, err
+	}
+	s := &Stream{lease: l}
+	err := l.changeSlot(ctx, func(current *slot.Slot) {
+		*current = l.addProgress(*current)
+		s.StartLSN = max(request.LSN, current.ConfirmedLSN)
+		state := &current.Consumer
+		// Some clients request one byte more than a position that they have received, and records are aligned.
+		position := pg.Position{Timeline: state.Timeline, LSN: s.StartLSN &^ 7}
+		if !request.History.Contains(position) || position.LSN > request.Log.GetEnd().LSN {
+			*current = current.MarkLost(fmt.Sprintf("the client requested LSN %s of timeline %d, which is not part of the publisher's history", s.StartLSN, state.Timeline), s.StartLSN)
+			return
+		}
+		state.Timeline = request.History.GetTimeline()
+		if state.IsTwoPhase = state.IsTwoPhase || request.IsTwoPhase; state.IsTwoPhase && state.TwoPhaseLSN == 0 {
+			state.TwoPhaseLSN = s.StartLSN
+		}
+	})
+	if err == nil {
+		err = l.checkHolder(l.slot)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.progress.SentLSN = s.StartLSN
+	s.record = &streamRecord{log: request.Log, report: protocol.Report{
+		Subscription: l.name, Generation: protocol.Generation(l.slot.Generation), State: protocol.StateStreaming,
+		SessionID: protocol.SessionID(l.holder.LeaseID), ConfirmedLSN: l.slot.ConfirmedLSN, AppliedLSN: l.slot.ConfirmedLSN,
+	}}
+	m.store.AdmitSession(l.name, s.record.report.SessionID, request.Log)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if earlier := m.streams[l.name]; earlier != nil && earlier.report.Generation == s.record.report.Generation {
+		s.record.anchor, s.record.sentAt = earlier.anchor, earlier.sentAt
+	}
+	m.streams[l.name] = s.record
+	m.store.RecordReport(s.record.report)
+	return s, nil
+}
+
+// addProgress returns the slot with the positions that the lease's latest stream has confirmed.
+func (l *Lease) addProgress(current slot.Slot) slot.Slot {
+	// The store omits the positions if the log has been opened again, because they may be of an erased history.
+	if report := l.manager.store.GetReport(l.name); report.SessionID == protocol.SessionID(l.holder.LeaseID) {
+		current, _ = current.Advance(int64(report.Generation), report.RestartLSN, pg.Position{LSN: report.ConfirmedLSN}) // a refused report changes nothing
+	}
+	return current
+}
+
+// EnterTimeline durably records that the stream continues on a later timeline.
+func (s *Stream) EnterTimeline(ctx context.Context, timeline pg.TimelineID) error {
+	return s.lease.changeSlot(ctx, func(current *slot.Slot) { current.Consumer.Timeline = timeline })
+}
+
+// RecordProgress precedes the transmission of the messages that progress describes.
+func (s *Stream) RecordProgress(progress changestream.Progress) {
+	s.lease.manager.mutex.Lock()
+	defer s.lease.manager.mutex.Unlock()
+	if progress.Anchor.LSN > s.record.anchor.LSN {
+		s.record.anchor, s.record.sentAt = progress.Anchor, time.Now()
+	}
+	s.progress, s.record.report.TransactionCount = progress, progress.TransactionCount
+	s.advanceRestartLSN()
+}
+
+// Confirm takes a client's positions. A client cannot confirm a transaction of which it lacks a part.
+func (s *Stream) Confirm(flushedLSN, appliedLSN pg.LSN) {
+	s.lease.manager.mutex.Lock()
+	defer s.lease.manager.mutex.Unlock()
+	report := &s.record.report
+	report.ConfirmedLSN = max(report.ConfirmedLSN, min(flushedLSN, s.progress.SentLSN))
+	report.AppliedLSN = max(report.AppliedLSN, report.ConfirmedLSN, min(appliedLSN, s.progress.SentLSN))
+	s.advanceRestartLSN()
+}
+
+func (s *Stream) advanceRestartLSN() {
+	report := &s.record.report
+	for _, point := range [...]changestream.RestartPoint{s.pendingRestart, s.progress.Restart} {
+		if point.ConfirmedLSN <= report.ConfirmedLSN {
+			report.RestartLSN = max(report.RestartLSN, point.RestartLSN)
+			s.pendingRestart = s.progress.Restart
+		}
+	}
+}
+
+// Finish ends the stream. Unless cause is nil, the slot's status shows it until a stream starts or the slot passes cause.LSN.
+func (s *Stream) Finish(cause *failure.Error) {
+	m := s.lease.manager
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	report := &s.record.report
+	if report.State = protocol.StateDisconnected; cause != nil {
+		report.State, report.Error, report.ErrorLSN, report.Failure = protocol.StateBlocked, cause.Error(), cause.LSN, cause
+	}
+	m.store.RecordReport(*report)
+}
+
+// MarkLost durably marks the slot as lost, and returns the error for the client.
+func (l *Lease) MarkLost(ctx context.Context, reason string, lsn pg.LSN) error {
+	if err := l.changeSlot(ctx, func(current *slot.Slot) { *current = current.MarkLost(reason, lsn) }); err != nil {
+		return err
+	}
+	return newLostError(l.slot)
+}
