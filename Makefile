@@ -11,6 +11,7 @@ build:
 test: build
 	scripts/install-postgres 15 16 17 18
 	-scripts/install-programs pgbouncer pgbackrest # if this fails, so do only the tests that need them
+	-scripts/install-clients # likewise
 	scripts/run-tests $(TEST_FLAGS)
 
 # This needs root and the programs in testbed/bugs/packages.txt.

@@ -128,7 +128,8 @@ func TestAlertRulesAndTheManualNameExistingMetrics(t *testing.T) {
 	topology.RequireNoError(t, err)
 	top.Relays[0].Keys = topology.Keys{"metrics_address": relayAddress}
 	top.Subscribers[0].Keys = topology.Keys{"metrics_address": applierAddress}
-	topology.RequireNoError(t, top.WriteConfig())
+	_, err = top.AddConsumer(t.Context(), "reports", top.Subscribers[0].Publications...)
+	topology.RequireNoError(t, err)
 	topology.RequireNoError(t, top.StartDaemons(t.Context()))
 	top.RequireConverged(t)
 	var metrics string

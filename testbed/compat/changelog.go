@@ -31,13 +31,18 @@ func (c *logComparison) readLog(ctx context.Context, top *topology.Topology) err
 	return nil
 }
 
+// isPgoutputFailure matches the error with which the server's own decoding fails on some WAL. Version 15 says "filenode".
+func isPgoutputFailure(err error) bool {
+	const internalError = "XX000"
+	serverErr, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && serverErr.Code == internalError &&
+		(strings.HasPrefix(serverErr.Message, "could not map filenumber") || strings.HasPrefix(serverErr.Message, "could not map filenode"))
+}
+
 // compare compares the collected entries with pgoutput, which also publishes the relay's own tables.
 func (c *logComparison) compare(ctx context.Context, statistics *Statistics) error {
 	expected, err := c.recorder.ReadExpected(ctx)
-	// The server's own decoding fails on some WAL, with this error. Version 15 says "filenode".
-	const internalError = "XX000"
-	if serverErr, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && serverErr.Code == internalError &&
-		(strings.HasPrefix(serverErr.Message, "could not map filenumber") || strings.HasPrefix(serverErr.Message, "could not map filenode")) {
+	if isPgoutputFailure(err) {
 		statistics.PgoutputFailureCount.Add(1)
 		return nil
 	} else if err != nil {

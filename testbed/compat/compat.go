@@ -1,5 +1,5 @@
 // Package compat replicates random schemas, values, DDL and interleavings through real relay and
-// applier processes. It compares the relay's change log with pgoutput, and subscribers with their slices.
+// applier processes. It compares the relay's change log and its consumers' streams with pgoutput, and subscribers with their slices.
 //
 // A case is one SQL schema with a few tables, and a script for three sessions. A round runs many cases
 // in one database, to share the cost of servers and daemons. The round's seed selects the server
@@ -58,6 +58,9 @@ type Statistics struct {
 	CaseCount, StatementCount, FailedStatementCount atomic.Int64
 	// TransactionCount and ChangeCount count what was compared with pgoutput.
 	TransactionCount, ChangeCount atomic.Int64
+	// ServedMessageCount counts the messages of the relay's pgoutput server that equal a real slot's, and ExemptTransactionCount
+	// the transactions that differ because their slice changed while they were open.
+	ServedMessageCount, ExemptTransactionCount atomic.Int64
 	// PgoutputFailureCount counts the rounds whose WAL pgoutput could not decode.
 	PgoutputFailureCount atomic.Int64
 	// CopyCount counts the copies, and ResyncCount the documented stops that needed `resync --table`.
@@ -72,9 +75,11 @@ type Statistics struct {
 
 func (s *Statistics) String() string {
 	return fmt.Sprintf("%d cases, %d statements (%d failed on the publisher), %d transactions with %d changes equal to pgoutput "+
-		"(which failed in %d rounds), %d copies, %d resyncs, %d name collisions, %d repairs, %d rollbacks of prepared transactions",
+		"(which failed in %d rounds), %d served messages equal to a real slot's (%d transactions exempt), "+
+		"%d copies, %d resyncs, %d name collisions, %d repairs, %d rollbacks of prepared transactions",
 		s.CaseCount.Load(), s.StatementCount.Load(), s.FailedStatementCount.Load(), s.TransactionCount.Load(), s.ChangeCount.Load(),
-		s.PgoutputFailureCount.Load(), s.CopyCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RepairCount.Load(), s.RollbackCount.Load())
+		s.PgoutputFailureCount.Load(), s.ServedMessageCount.Load(), s.ExemptTransactionCount.Load(),
+		s.CopyCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RepairCount.Load(), s.RollbackCount.Load())
 }
 
 // listCaseIndexes returns the cases of each round.

@@ -36,8 +36,9 @@ type round struct {
 	scripts    []*script
 	statistics *Statistics
 
-	top *topology.Topology
-	log logComparison
+	top       *topology.Topology
+	log       logComparison
+	consumers consumerComparison
 	// hasPendingResync is true from repeatInitialCopies until the subscribers have applied those copies.
 	hasPendingResync bool
 }
@@ -73,7 +74,7 @@ func (r *round) run(ctx context.Context) (err error) {
 		err = r.runPhase(ctx, phase)
 	}
 	if err == nil {
-		err = errors.Join(r.log.compare(ctx, r.statistics), r.checkDaemonLogs())
+		err = errors.Join(r.log.compare(ctx, r.statistics), r.consumers.compare(ctx, &r.log, r.statistics), r.checkDaemonLogs())
 	}
 	if err != nil {
 		return r.describeFailure(err)
@@ -141,10 +142,13 @@ func (r *round) start(ctx context.Context) (err error) {
 		return err
 	}
 	r.top.Keys["ignored_logical_slots"] = []string{r.log.recorder.GetLogicalSlot()}
-	if err = r.top.WriteConfig(); err != nil {
+	if err = r.consumers.addConsumer(ctx, r.top, r.seed); err != nil {
 		return err
 	}
 	if err = r.top.Relays[0].Start(); err != nil {
+		return err
+	}
+	if err = r.consumers.createSlots(ctx); err != nil {
 		return err
 	}
 	return topology.WaitUntil(ctx, func(ctx context.Context) (err error) {
@@ -263,7 +267,10 @@ func (r *round) runPhase(ctx context.Context, phase int) error {
 	if err != nil {
 		return fmt.Errorf("phase %d: %w", phase, err)
 	}
-	return r.log.readLog(ctx, r.top)
+	if err = r.log.readLog(ctx, r.top); err != nil {
+		return err
+	}
+	return r.consumers.readStreams(ctx, r.log.endLSN)
 }
 
 func (r *round) checkNothingPrepared(ctx context.Context) error {

@@ -12,7 +12,7 @@ import (
 
 func TestEveryKeyIsDocumented(t *testing.T) {
 	page := readPage(t, "docs/configuration.md")
-	for _, table := range []any{config.Config{}, config.Publisher{}, config.Relay{}, config.Subscription{}} {
+	for _, table := range []any{config.Config{}, config.Publisher{}, config.Relay{}, config.Subscription{}, config.Consumer{}} {
 		for field := range reflect.TypeOf(table).Fields() {
 			key := field.Tag.Get("toml")
 			if key != "-" && !strings.Contains(page, "\n| `"+key+"` |") && !strings.Contains(page, "["+key+"]") {
