@@ -28,6 +28,7 @@ import (
 	"pgfanout/internal/apply/alter"
 	"pgfanout/internal/apply/batch"
 	"pgfanout/internal/apply/connection"
+	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/direct"
 	"pgfanout/internal/apply/failover"
@@ -53,6 +54,8 @@ const (
 	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot
 	// before it resets the subscriber, which a running applier must survive.
 	lostTimeout = 3 * time.Second
+	// preinstallationTimeout is how long sessions may fail before the open transaction of a copy, which prevents pruning, is rolled back.
+	preinstallationTimeout = 30 * time.Second
 )
 
 // applier holds what outlasts a session.
@@ -85,6 +88,7 @@ type applier struct {
 	fillfactors    *monitor.FillfactorAdjuster
 	restarts       monitor.RestartHistory
 	copy           direct.CopyAttempt
+	preinstaller   copier.Preinstaller
 	localWrites    target.LocalWriteDetector
 	cycles         cycle.Detector
 	poolLimit      connection.PoolLimit
@@ -145,6 +149,7 @@ func (a *applier) run(ctx context.Context, registry prometheus.Registerer, maint
 }
 
 func (a *applier) runSessions(ctx context.Context) error {
+	defer a.preinstaller.Close()
 	var loss lossTimer
 	var retries retryPolicy
 	var restarts restartLimiter
@@ -226,6 +231,9 @@ func (a *applier) recordFailure(err error, startTime time.Time, retries *retryPo
 	outcome.StartTime = startTime
 	outcome.EndTime = time.Now()
 	retries.recordFailure(outcome)
+	if outcome.EndTime.Sub(retries.firstFailureAt) > preinstallationTimeout {
+		a.preinstaller.Close()
+	}
 	if retries.isLooping() {
 		err = failure.New(failure.CodeRepeatedError, "every attempt fails with the same error: %v", sessionerror.GetRootCause(err))
 	}

@@ -88,6 +88,8 @@ type StagedTable struct {
 	TrackedColumns [][]byte `json:"tracked_columns,omitzero"`
 	// NeedsReleasedKeys asks for entry.KeyReleased and entry.KeyReplaced too.
 	NeedsReleasedKeys bool `json:"needs_released_keys,omitzero"`
+	// IsPreinstalled asks for a refresh even if reading all rows costs less, because the applier has compared or inserted them.
+	IsPreinstalled bool `json:"preinstalled,omitzero"`
 }
 
 // SnapshotRequest takes a snapshot for the pending copies of a subscription's open stream.

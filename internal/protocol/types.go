@@ -195,8 +195,24 @@ type ReportReceipt struct {
 	PreviewXIDs []pg.XID `json:"preview_xids,omitzero"`
 }
 
-// CopyRate describes the row transfer of a running copy.
+// CopyPhase is what a running copy does.
+type CopyPhase string
+
+// The phases of a copy. Only a copy beside the stream has those between the first and the last, and it can repeat them.
+const (
+	CopyPhaseLoading    CopyPhase = "loading"     // it reads the rows from the publisher, and builds indexes
+	CopyPhaseRefreshing CopyPhase = "refreshing"  // it reads the rows that have changed since
+	CopyPhaseCatchingUp CopyPhase = "catching_up" // it waits until the stream has passed its snapshot
+	CopyPhaseInserting  CopyPhase = "inserting"   // it inserts rows in a transaction that stays open
+	CopyPhaseComparing  CopyPhase = "comparing"   // it finds the stored rows that differ
+	CopyPhaseInstalling CopyPhase = "installing"  // it writes the remaining rows and commits
+)
+
+// CopyRate describes the progress of a running copy.
 type CopyRate struct {
+	CopyPhase CopyPhase `json:"copy_phase,omitzero"`
+	// CopyPause tells why the copy keeps the other tables from streaming, or is empty.
+	CopyPause            string  `json:"copy_pause,omitzero"`
 	CopyTable            string  `json:"copy_table,omitzero"`
 	CopyRowsPerSecond    float64 `json:"copy_rows_per_second,omitzero"`
 	CopyRemainingSeconds float64 `json:"copy_remaining_seconds,omitzero"`

@@ -89,6 +89,10 @@ func (c *Connector) ConnectWriter() (writer *target.Writer, pid uint32, err erro
 	} else if err != nil {
 		return nil, 0, err
 	}
+	return c.newWriter(conn)
+}
+
+func (c *Connector) newWriter(conn *pgx.Conn) (writer *target.Writer, pid uint32, err error) {
 	pid = sqlconn.GetBackendPID(conn.PgConn())
 	c.Activity.WriterPIDs.Store(pid, true)
 	pipelineConn, err := pipeline.NewShared(c.Ctx, conn, c.Activity.LockCancellation.translateError, target.TranslateError, c.LocalWrites.ObserveError)

@@ -12,8 +12,9 @@
 // invalidated is soon read again, however many others there are. A pass repeats rounds until all are finished.
 //
 // The Result then gives the statements that install the staged rows in the transaction of the Copy
-// entry (install.go). Empty tables are swapped for their staging tables if possible, so their indexes are
-// built during Load. Otherwise the rows are inserted, or merged so that only the differences are written.
+// entry (install.go). A first copy swaps empty tables for their staging tables if possible, so their indexes are
+// built during Load. Otherwise the rows are inserted, or merged so that only the differences are written. While the
+// stream continues, Load does most of that work ahead of the Copy entry (pendingkeys.go).
 package copier
 
 import (
@@ -32,7 +33,9 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -52,6 +55,8 @@ type Subscriber interface {
 	OpenWriter() (*target.Writer, error)
 	// StartWait records that a result of OpenWriter awaits the server, until finishWait is called.
 	StartWait(writer *target.Writer) (finishWait func())
+	// OpenDetached is the exception: its connection outlasts the session, and can become a writer of a later one.
+	OpenDetached(settings string) (*pgx.Conn, error)
 }
 
 // Options describes a copy.
@@ -70,6 +75,16 @@ type Options struct {
 	Previous *Result
 	// NeedsNewSnapshot forbids keeping a table at an earlier snapshot, because the changes since then have failed.
 	NeedsNewSnapshot bool
+
+	Preinstaller  *Preinstaller
+	PendingCopies []entry.PendingCopy
+	// IsDeparted has the publisher's OIDs of the retired tables that a prepared transaction may still write.
+	IsDeparted map[pg.OID]bool
+	// HasEntryFailed reports that the subscriber has rejected a Copy entry of these tables.
+	HasEntryFailed bool
+	GetAppliedLSN  func() pg.LSN
+	// IsRejection reports whether an error is the subscriber's answer to a statement, and not the failure of a connection.
+	IsRejection func(error) bool
 
 	FollowsSchema      bool // schema_changes is not "none"
 	IsPaused           bool // no entry is applied until the copy commits
@@ -105,12 +120,42 @@ func Load(ctx context.Context, options Options) (*Result, error) {
 		}
 	}
 	l.Progress.recordWait(time.Now(), "")
+	if err := l.Preinstaller.waitForStep(ctx, l.Logger); err != nil {
+		return nil, err
+	}
+	l.Progress.SetPhase(protocol.CopyPhaseLoading)
+	if l.IsPaused {
+		return l.runPass(ctx)
+	}
+	for {
+		result, err := l.repeatPasses(ctx)
+		if err != nil {
+			return nil, err
+		}
+		startTime := time.Now()
+		hasStarted, err := l.startPreinstallation(ctx, result)
+		if result.preinstallation = l.Preinstaller.current; err != nil {
+			return nil, err
+		}
+		if !hasStarted || result.preinstallation != nil && time.Since(startTime) < maxFinalPassDuration {
+			l.Progress.recordPause(result.describePause())
+			return result, nil
+		}
+		clear(l.finished)
+	}
+}
+
+// repeatPasses returns once another pass would not reduce the changes that the Copy entry must apply.
+func (l *loader) repeatPasses(ctx context.Context) (*Result, error) {
 	var previousDuration time.Duration
 	for {
 		startTime := time.Now()
 		result, err := l.runPass(ctx)
+		if err == nil {
+			err = l.updatePreinstallation(ctx, result)
+		}
 		duration := time.Since(startTime)
-		if err != nil || l.IsPaused || duration < maxFinalPassDuration || previousDuration != 0 && duration >= previousDuration {
+		if err != nil || duration < maxFinalPassDuration || previousDuration != 0 && duration >= previousDuration {
 			return result, err
 		}
 		previousDuration = duration
@@ -248,7 +293,7 @@ func (l *loader) groupBySnapshot(snapshots []protocol.CopySnapshot, stored map[s
 			if staging.SnapshotID != snapshot.ID {
 				continue
 			}
-			staged := protocol.StagedTable{TableName: protocol.NewTableName(name)}
+			staged := protocol.StagedTable{TableName: protocol.NewTableName(name), IsPreinstalled: l.Preinstaller.findTable(staging.Name) != nil}
 			if table := l.finished[name]; table != nil {
 				staged.PlanLSN = table.planLSN
 				staged.ReadLSN = table.readLSN

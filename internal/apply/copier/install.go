@@ -25,9 +25,8 @@ const (
 	minLargeRowCount = 20000
 	// maxRebuildTableCount bounds the entries that rebuilt indexes add to the server's lock table.
 	maxRebuildTableCount = 200
-	// A swap waits for readers for swapTimeout while other tables wait for it, and otherwise for initialSwapTimeout.
-	swapTimeout        = 500 * time.Millisecond
-	initialSwapTimeout = 3 * time.Second
+	// swapTimeout limits the wait of a swap for readers.
+	swapTimeout = 3 * time.Second
 )
 
 // ErrStagingLost reports that a crash or a failover of the subscriber has undone a part of Load, or that
@@ -44,6 +43,9 @@ type Result struct {
 	policy     Policy
 	tracksKeys bool
 	tables     []*stagedTable // in descending order of size
+
+	preinstaller    *Preinstaller
+	preinstallation *preinstallation // at the end of Load, or nil
 }
 
 func getRegclassSQL(name schema.TableName) string {
@@ -127,31 +129,37 @@ func (r *Result) GetStagingDescriptor(source *schema.Table) *schema.Table {
 	return source
 }
 
-// GetClaimSQL returns the statement that fails if a table's rows may not be replaced, and otherwise
-// records the table as the subscription's.
-func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, destination *target.Table) (string, error) {
-	table := r.tables[index]
+// inspectClaim reads what the subscriber has recorded about a table. It returns the guard for replacing its rows, or nil.
+func (r *Result) inspectClaim(ctx context.Context, conn *pgx.Conn, table *stagedTable, destination *target.Table) (*Guard, error) {
 	history, err := r.policy.StoreID.ReadTableHistory(ctx, conn, destination.OID)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	table.isSuccessor = !r.policy.IsInitial && table.isSuccessorOf(history)
 	table.history, table.isRecreated, table.hasUnknownKeys, table.sliceRemoval = history, false, false, store.SliceRemoval{}
 	if history.IsRetired {
 		if table.sliceRemoval, err = r.policy.StoreID.ReadSliceRemoval(ctx, conn, destination.OID); err != nil {
-			return "", err
+			return nil, err
 		}
 	}
 	table.releasedKeys, table.replacedKeys = target.ReleasedRows{}, target.ReplacedRows{}
 	guard, err := r.selectCopyGuard(ctx, conn, table, destination)
+	if err == nil {
+		table.localPartitions, err = r.listLocalPartitions(ctx, conn, table, destination)
+	}
+	return guard, err
+}
+
+// GetClaimSQL returns the statement that fails if a table's rows may not be replaced, and otherwise
+// records the table as the subscription's.
+func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, destination *target.Table) (string, error) {
+	table := r.tables[index]
+	guard, err := r.inspectClaim(ctx, conn, table, destination)
 	if err != nil {
 		return "", err
 	}
-	if table.localPartitions, err = r.listLocalPartitions(ctx, conn, table, destination); err != nil {
-		return "", err
-	}
 	body := r.policy.StoreID.GetCopyRecordSQL(getRegclassSQL(table.source.Name), table.plan.IsFullyPublished)
-	if guard != nil {
+	if guard != nil && !table.isPreinstalled() { // that table was empty, and no row of it is replaced
 		body += "EXECUTE " + pg.QuoteLiteral(guard.GetSQL()) + ";"
 	}
 	body += r.policy.StoreID.GetTableClaimSQL(table.source.Name, table.source.OID) + ";"
@@ -163,21 +171,19 @@ func (g *Guard) GetSQL() string {
 	return "SELECT " + target.GetRaiseSQL(g.Failure) + " WHERE " + g.Condition
 }
 
+// ListBarrierStatements returns the statements that commit the changes of the staging tables. They must precede GetSwapSQL.
+func (r *Result) ListBarrierStatements() []string { return store.ListBarrierStatements(swapTimeout) }
+
 // GetSwapSQL returns the statement that swaps all tables or none. The changes to the staging tables must
-// have committed. It makes the statements of GetInstallSQL do nothing if it succeeds. While other tables stream
-// and canRetry is true, it fails with failure.CodeCopyWaiting if readers prevent the swap.
-func (r *Result) GetSwapSQL(canRetry bool) string {
+// have committed. It makes the statements of GetInstallSQL do nothing if it succeeds.
+func (r *Result) GetSwapSQL() string {
 	var names, stagingNames []string
 	for _, table := range r.tables {
 		names = append(names, getRegclassSQL(table.source.Name))
 		stagingNames = append(stagingNames, getRegclassSQL(table.staging.GetTableName()))
 	}
-	timeout := swapTimeout
-	if r.policy.IsInitial {
-		timeout = initialSwapTimeout
-	}
-	return fmt.Sprintf("SELECT pgfanout.swap_tables(ARRAY[%s], ARRAY[%s], '%d ms', %t)",
-		strings.Join(names, ", "), strings.Join(stagingNames, ", "), timeout.Milliseconds(), canRetry && !r.policy.IsInitial)
+	return fmt.Sprintf("SELECT pgfanout.swap_tables(ARRAY[%s], ARRAY[%s], '%d ms')",
+		strings.Join(names, ", "), strings.Join(stagingNames, ", "), swapTimeout.Milliseconds())
 }
 
 // parseTableChange returns the change that would create the publisher's table, or the zero value if the plan has none.
@@ -227,22 +233,56 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 	return sql
 }
 
+// newGenerator follows inspectClaim.
+func (t *stagedTable) newGenerator(destination *target.Table) target.CopyGenerator {
+	return target.NewCopyGenerator(destination).WithDefaults(t.history.DefaultColumns, t.history.DefaultValues).WithLocalColumns(t.listLocalColumns())
+}
+
+func (r *Result) getMergeOptions(table *stagedTable, isPairingProven bool) target.MergeOptions {
+	return target.MergeOptions{
+		Definition: parseDefinition(table.plan), IsForced: r.policy.IsRequested(table.source.Name), Saver: r.getSaver(table),
+		ForeignColumns: r.listSavedColumns(table), Replaced: table.replacedKeys, IsPairingUnproven: !isPairingProven,
+	}
+}
+
+// formatExecutions returns PL/pgSQL statements that pass statements on the rows of destination to pgfanout.execute_bulk.
+func formatExecutions(destination *target.Table, statements []string) string {
+	var body strings.Builder
+	for _, sql := range statements {
+		body.WriteString("EXECUTE " + pg.QuoteLiteral(store.GetExecutionWithIdentitySQL(destination.OID, "SELECT pgfanout.execute_bulk("+pg.QuoteLiteral(sql)+")")) + ";")
+	}
+	return body.String()
+}
+
 // listMergeStatements returns the statements that check the stored rows of a table, and then make them equal to rows.
 func (r *Result) listMergeStatements(table *stagedTable, destination *target.Table, rows string) (statements []string) {
-	generator := target.NewCopyGenerator(destination).WithDefaults(table.history.DefaultColumns, table.history.DefaultValues).WithLocalColumns(table.listLocalColumns())
+	generator := table.newGenerator(destination)
 	if len(table.localPartitions.Conditions) > 0 {
 		statements = append(statements, generator.GetLocalRowCheckSQL(rows, table.localPartitions, table.releasedKeys, r.newLocalRowError(table, destination)))
 	}
 	isPairingProven, pairingCheck := r.checkPairing(table, generator)
 	statements = slices.DeleteFunc(append(statements, r.getKeptRowCheckSQL(table, generator, rows), pairingCheck), func(sql string) bool { return sql == "" })
-	return append(statements, generator.ListMergeStatements(rows, target.MergeOptions{
-		Definition: parseDefinition(table.plan), IsForced: r.policy.IsRequested(table.source.Name), Saver: r.getSaver(table),
-		ForeignColumns: r.listSavedColumns(table), Replaced: table.replacedKeys, IsPairingUnproven: !isPairingProven,
-	})...)
+	return append(statements, generator.ListMergeStatements(rows, r.getMergeOptions(table, isPairingProven))...)
 }
 
 // GetInstallSQL returns the statement that makes a table equal to its staging table.
 func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
+	table := r.tables[index]
+	var body string
+	switch {
+	case table.preinstalled == nil:
+		body = r.formatFullInstallation(index, destination)
+	case !table.isPreinstalled():
+		body = r.formatKeyedInstallation(table, destination, r.formatFullInstallation(index, destination))
+	}
+	if target.NewCopyGenerator(destination).IsPartitioned() {
+		body += "PERFORM pgfanout.accept_partitions(" + getRegclassSQL(table.source.Name) + ");"
+	}
+	return getBlockSQL(body)
+}
+
+// formatFullInstallation returns the PL/pgSQL statements that insert or merge all staged rows of a table, unless it has been swapped.
+func (r *Result) formatFullInstallation(index int, destination *target.Table) string {
 	table := r.tables[index]
 	rows := table.staging.GetTableName().Quote()
 	check := ""
@@ -252,33 +292,28 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 		}
 		rows = target.NewCopyGenerator(destination).GetConversionSQL(rows)
 	}
-	var merge strings.Builder
-	for _, sql := range r.listMergeStatements(table, destination, rows) {
-		sql = store.GetExecutionWithIdentitySQL(destination.OID, "SELECT pgfanout.execute_bulk("+pg.QuoteLiteral(sql)+")")
-		merge.WriteString("EXECUTE " + pg.QuoteLiteral(sql) + ";")
-	}
 	insert := pg.QuoteLiteral(target.NewCopyGenerator(destination).GetInsertSQL(rows))
 	insertCall := "execute_bulk(" + insert + ")"
 	finish := ""
-	if target.NewCopyGenerator(destination).IsPartitioned() {
-		finish = "PERFORM pgfanout.accept_partitions(" + getRegclassSQL(table.source.Name) + ");"
-	}
 	if table.staging.RowCount >= minLargeRowCount {
-		finish += "PERFORM pgfanout.analyze_table(" + getRegclassSQL(table.source.Name) + ");"
+		finish = "PERFORM pgfanout.analyze_table(" + getRegclassSQL(table.source.Name) + ");"
 		// A trigger may need the indexes, and a new chunk copies them.
 		if !destination.IsSequential && !destination.IsHypertable() && index < maxRebuildTableCount {
 			insertCall = "insert_and_rebuild(" + getRegclassSQL(table.source.Name) + ", " + insert + ")"
 		}
 	}
-	return getBlockSQL(check + fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF %t OR %s THEN %s ELSE PERFORM pgfanout.%s; END IF; %s",
+	return check + fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF %t OR %s THEN %s ELSE PERFORM pgfanout.%s; END IF; %s",
 		getRegclassSQL(table.source.Name), table.model.OID, table.hasKeyChanges, destination.ConfineCondition("EXISTS (SELECT FROM "+destination.GetSQLName()+")"),
-		merge.String(), insertCall, finish))
+		formatExecutions(destination, r.listMergeStatements(table, destination, rows)), insertCall, finish)
 }
 
 // GetRowCountCheckSQL returns the statement that fails unless an installed table has as many rows as were staged, apart
-// from any that other sessions have inserted meanwhile.
+// from any that other sessions have inserted meanwhile. It is "" for a table with pending keys, whose rows have been compared.
 func (r *Result) GetRowCountCheckSQL(index int, destination *target.Table) string {
 	table := r.tables[index]
+	if table.preinstalled != nil {
+		return ""
+	}
 	cause := failure.New(failure.CodeCopyRejected, "it would have another number of rows than the publisher's table, because a function, another table's copy "+
 		"or a session of the subscriber also writes it").WithTable(table.source.Name)
 	countSQL := "SELECT pg_catalog.count(*) FROM " + destination.GetSQLName()

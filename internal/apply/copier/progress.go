@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
 )
 
 // rateWindow is the shortest time over which Status.RowsPerSecond is measured, once the copy is that old.
@@ -14,11 +15,16 @@ const rateWindow = 10 * time.Second
 
 // Status describes a running copy.
 type Status struct {
+	Phase protocol.CopyPhase
+	// PauseReason tells why PauseTable makes protocol.CopyPhaseInstalling longer, or is empty.
+	PauseReason string
+	PauseTable  schema.TableName
+
 	Table             schema.TableName // that received rows or an index last
-	RowCount          int64            // staged, including those of earlier attempts
+	RowCount          int64            // staged, including those of earlier attempts, or inserted in protocol.CopyPhaseInserting
 	EstimatedRowCount int64
 	RowsPerSecond     float64
-	RemainingTime     time.Duration // of the row transfer; 0 if unknown
+	RemainingTime     time.Duration // of the phase; 0 if unknown
 	// WaitReason tells why the copy has made no progress for WaitDuration, or is empty.
 	WaitReason   string
 	WaitDuration time.Duration
@@ -122,9 +128,24 @@ func (p *Progress) GetStatus(now time.Time) Status {
 	return status
 }
 
-func (p *Progress) startRound(now time.Time, rowCount, estimatedRowCount int64) {
+// SetPhase starts a phase that counts no rows.
+func (p *Progress) SetPhase(phase protocol.CopyPhase) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.status.Phase = phase
+	p.earlier = rateSample{}
+}
+
+func (p *Progress) recordPause(table schema.TableName, reason string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.status.PauseTable, p.status.PauseReason = table, reason
+}
+
+func (p *Progress) startPhase(now time.Time, phase protocol.CopyPhase, table schema.TableName, rowCount, estimatedRowCount int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.status.Phase, p.status.Table, p.status.PauseReason = phase, table, ""
 	p.status.RowCount = rowCount
 	p.status.EstimatedRowCount = estimatedRowCount
 	p.earlier = rateSample{time: now, rowCount: rowCount}

@@ -6,15 +6,16 @@ import (
 
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/protocol"
 )
 
 func TestRateExcludesRowsOfEarlierAttempts(t *testing.T) {
 	var progress Progress
 	startTime := time.Now()
 	table := schema.TableName{Namespace: "public", Name: "item"}
-	progress.startRound(startTime, 1000, 2000)
+	progress.startPhase(startTime, protocol.CopyPhaseLoading, schema.TableName{}, 1000, 2000)
 	progress.addRows(table, 200)
-	expected := Status{Table: table, RowCount: 1200, EstimatedRowCount: 2000, RowsPerSecond: 100, RemainingTime: 8 * time.Second}
+	expected := Status{Phase: protocol.CopyPhaseLoading, Table: table, RowCount: 1200, EstimatedRowCount: 2000, RowsPerSecond: 100, RemainingTime: 8 * time.Second}
 	if actual := progress.GetStatus(startTime.Add(2 * time.Second)); actual != expected {
 		t.Fatalf("expected %+v, actual %+v", expected, actual)
 	}

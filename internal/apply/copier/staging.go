@@ -45,6 +45,13 @@ type stagedTable struct {
 	indexStatements []string
 	needsStatistics bool
 	restartCount    int // Restart.Count if this round has discarded its rows, and otherwise 0
+	// runsSubscriberCode is as in target.CopyGenerator.
+	runsSubscriberCode bool
+	// fullMergeReason tells why the last attempt to start a preinstallation has omitted the table.
+	fullMergeReason string
+	// preinstalled is not nil if the current Copy entry has taken over work on the table. needsFullMerge then reports that all its keys are pending.
+	preinstalled   *preinstalledTable
+	needsFullMerge bool
 	// isReplacement reports that the staging table has the definition of destination, and gets its indexes.
 	isReplacement bool
 	// isSuccessor reports that the subscriber's rows are from another table of the publisher. GetClaimSQL sets it.
@@ -175,7 +182,7 @@ func (l *loader) readStaging(ctx context.Context) (map[schema.TableName]*store.S
 func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, stored map[schema.TableName]*store.Staging) (
 	result *Result, unfinished []*stagedTable, err error,
 ) {
-	result = &Result{policy: l.Policy, tracksKeys: l.tracksKeys()}
+	result = &Result{policy: l.Policy, tracksKeys: l.tracksKeys(), preinstaller: l.Preinstaller}
 	var sources []*schema.Table
 	for index := range plan.Tables {
 		table := &stagedTable{plan: &plan.Tables[index]}
@@ -223,7 +230,11 @@ func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, sto
 
 func (l *loader) reportRound(tables []*stagedTable) {
 	var rowCount, estimatedRowCount int64
+	phase := protocol.CopyPhaseRefreshing
 	for _, table := range tables {
+		if table.staging == nil || len(table.staging.Ranges) > 0 {
+			phase = protocol.CopyPhaseLoading
+		}
 		if table.staging != nil {
 			rowCount += table.staging.RowCount
 		}
@@ -231,7 +242,7 @@ func (l *loader) reportRound(tables []*stagedTable) {
 			estimatedRowCount += scan.EstimatedRowCount
 		}
 	}
-	l.Progress.startRound(time.Now(), rowCount, estimatedRowCount)
+	l.Progress.startPhase(time.Now(), phase, schema.TableName{}, rowCount, estimatedRowCount)
 	l.Logger.Info("staging tables", "table_count", len(tables), "estimated_row_count", estimatedRowCount, "kept_row_count", rowCount)
 }
 
@@ -253,6 +264,7 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	} else if err != nil {
 		return err
 	}
+	table.runsSubscriberCode = target.NewCopyGenerator(destination).RunsSubscriberCode()
 	// The applier's role writes a mapped staging table.
 	hasOwnerCode := destination.IsConfined()
 	if hasOwnerCode {
@@ -307,8 +319,7 @@ func (l *loader) createStagingTables(ctx context.Context, result *Result, unfini
 	if err = l.Policy.StoreID.InsertSnapshot(ctx, l.Conn, snapshot); err != nil {
 		return err
 	}
-	// The other changes of a held stream would become visible later than the swapped rows.
-	result.ShouldSwap = (l.Policy.IsInitial || !l.IsPaused) && sumSizes(result.tables) >= minSwapSize && len(result.tables) <= maxSwapTableCount &&
+	result.ShouldSwap = l.Policy.IsInitial && sumSizes(result.tables) >= minSwapSize && len(result.tables) <= maxSwapTableCount &&
 		!slices.ContainsFunc(result.tables, func(table *stagedTable) bool {
 			return table.destination == nil || l.finished[table.source.Name] != nil && !table.isReplacement
 		})
@@ -410,12 +421,15 @@ func (l *loader) createKeyTable(ctx context.Context, table *stagedTable, snapsho
 	if table.keyColumns == nil || table.staging.SnapshotID == snapshotID || !table.plan.HasChanges {
 		return nil
 	}
-	keyTable := table.staging.GetKeyTableName()
-	// The key table of an earlier refresh can have the columns of another key.
-	sql := "DROP TABLE IF EXISTS " + keyTable.Quote() + "; " + target.NewCopyGenerator(table.model).GetKeyTableSQL(keyTable.Quote(), table.keyColumns)
-	if _, err = l.Conn.Exec(ctx, sql); err != nil {
-		return err
-	}
-	table.keyModel, err = target.Load(ctx, l.Conn, renameDescriptor(table.source, keyTable, table.keyColumns))
+	table.keyModel, err = l.recreateKeyTable(ctx, table, table.staging.GetKeyTableName())
 	return err
+}
+
+// recreateKeyTable returns the model of an empty table for the keys of table. An earlier one can have the columns of another key.
+func (l *loader) recreateKeyTable(ctx context.Context, table *stagedTable, keyTable schema.TableName) (*target.Table, error) {
+	sql := "DROP TABLE IF EXISTS " + keyTable.Quote() + "; " + target.NewCopyGenerator(table.model).GetKeyTableSQL(keyTable.Quote(), table.keyColumns)
+	if _, err := l.Conn.Exec(ctx, sql); err != nil {
+		return nil, err
+	}
+	return target.Load(ctx, l.Conn, renameDescriptor(table.source, keyTable, table.keyColumns))
 }

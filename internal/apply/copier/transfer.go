@@ -76,6 +76,9 @@ func (t *tableTransfer) reuseRows(ctx context.Context) error {
 	}
 	scanIDs := table.listScanIDs()
 	if len(table.plan.Removals) > 0 {
+		if t.Preinstaller.findTable(table.staging.Name) != nil {
+			t.Preinstaller.current.cancel(errOutdated)
+		}
 		changes, err := entry.ParseSchemaChange(table.plan.Removals)
 		if err != nil {
 			return err
@@ -208,6 +211,9 @@ func (t *tableTransfer) refreshRows(ctx context.Context, w *worker) error {
 			return err
 		}
 		deleteKeys()
+		if preinstalled := t.Preinstaller.findTable(table.staging.Name); preinstalled != nil {
+			w.queueStatement("INSERT INTO " + preinstalled.merge.Keys + " TABLE " + table.staging.GetKeyTableName().Quote())
+		}
 	}
 	return w.runStatements(table.staging.GetRefreshedSQL(t.snapshotID, table.listScanIDs()), "COMMIT")
 }

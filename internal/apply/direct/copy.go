@@ -2,6 +2,7 @@ package direct
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -53,6 +54,8 @@ type copyWriter struct {
 	stagingIDs map[schema.TableID]schema.TableID // by the ID of the published descriptor
 	// redirectedTables lists the tables whose staging tables have received changes.
 	redirectedTables []schema.TableName
+	// keyRecorders has, by the ID of the published descriptor, those of the redirected tables that have pending keys.
+	keyRecorders map[schema.TableID]*copier.KeyRecorder
 }
 
 func (w *copyWriter) applyMessage(message entry.Message) error {
@@ -169,6 +172,7 @@ func (w *partWriter) prepareInserts(writer *target.Writer, id store.ID, messages
 // startCopyChanges decides where the changes go that the staged rows lack. They go to the staging tables, so that a merge
 // never undoes a change that the stream has applied. A copy without a position has no such change, and installs the
 // rows first, which spares the staging tables an index, unless it swaps or only a staging table can complete the changes.
+// A table for which copier.Result.IsPreinstalled holds has no such change either.
 func (w *copyWriter) startCopyChanges() error {
 	if err := w.editor.PrepareCopyChanges(); err != nil {
 		return err
@@ -177,13 +181,17 @@ func (w *copyWriter) startCopyChanges() error {
 		if err := w.editor.ReconcileTables(); err != nil {
 			return err
 		}
+		var err error
 		if w.Settings.Generation == 0 {
-			if err := w.installTables(w.Staged.HasAddedValues); err != nil {
-				return err
-			}
+			err = w.installTables(w.Staged.HasAddedValues)
+		} else if w.Staged.HasPreinstalledTable() {
+			err = w.installTables(func(index int) bool { return !w.Staged.IsPreinstalled(index) })
+		}
+		if err != nil {
+			return err
 		}
 	}
-	w.stagingIDs = map[schema.TableID]schema.TableID{}
+	w.stagingIDs, w.keyRecorders = map[schema.TableID]schema.TableID{}, map[schema.TableID]*copier.KeyRecorder{}
 	return nil
 }
 
@@ -261,8 +269,40 @@ func (w *copyWriter) redirectTable(id schema.TableID) schema.TableID {
 		w.tables.PutSource(descriptor)
 		w.stagingIDs[id] = descriptor.ID
 		w.redirectedTables = append(w.redirectedTables, w.tables.GetSource(id).Name)
+		w.keyRecorders[id] = w.Staged.NewKeyRecorder(w.tables.GetSource(id))
 	}
 	return w.stagingIDs[id]
+}
+
+// recordKeys follows redirectTable for a change. It makes the keys of that change pending, if its table has pending keys.
+func (w *copyWriter) recordKeys(row entry.Row) error {
+	recorder := w.keyRecorders[row.Table]
+	if recorder == nil {
+		return nil
+	}
+	keys, err := recorder.ListKeys(row)
+	for index := 0; err == nil && index < len(keys); index++ {
+		err = w.addOperation(recorder.Table, target.Operation{Kind: target.Insert, New: keys[index]})
+	}
+	return err
+}
+
+// takePreinstalledWriter returns the writer whose open transaction the entry must continue, or nil.
+func (w *copyWriter) takePreinstalledWriter(attach func(*pgx.Conn) (*target.Writer, error)) (*target.Writer, error) {
+	if w.header.Kind != entry.Copy || w.Phase != CopySwitching {
+		return nil, nil
+	}
+	var conn *pgx.Conn
+	err := w.RunWithTimeout(func(ctx context.Context) (err error) {
+		conn, err = w.Staged.TakeConnection(ctx, !w.hasEntryFailed)
+		return err
+	})
+	if errors.Is(err, copier.ErrPreinstallationLost) {
+		return nil, order.NewBoundedRestart("%v", err)
+	} else if conn == nil {
+		return nil, err
+	}
+	return attach(conn)
 }
 
 // installTables makes the subscriber's tables equal to the staging tables, except those that are installed or deferred.
@@ -272,11 +312,9 @@ func (w *copyWriter) installTables(isDeferred func(int) bool) error {
 	if err := w.sendPart(); err != nil {
 		return err
 	}
-	canRetrySwap := w.swapTimeoutCount < maxSwapTimeoutCount
 	if w.shouldSwap {
 		for _, sql := range staged.MarkChanged(w.redirectedTables) {
 			w.writer.Conn.Queue(sql)
-			canRetrySwap = false // each attempt would read the table from the publisher again
 		}
 		for _, sql := range staged.ListBarrierStatements() {
 			w.writer.Conn.Queue(sql)
@@ -300,7 +338,7 @@ func (w *copyWriter) installTables(isDeferred func(int) bool) error {
 		indexes = append(indexes, index)
 	}
 	if w.shouldSwap {
-		w.writer.Conn.Queue(staged.GetSwapSQL(canRetrySwap))
+		w.writer.Conn.Queue(staged.GetSwapSQL())
 	}
 	return w.queueInstallations(indexes)
 }
@@ -322,8 +360,8 @@ func (w *copyWriter) queueInstallations(indexes []int) error {
 			}
 		}
 		for _, index := range group {
-			if !hasTriggers(index) {
-				w.queueTableSQL(getTable(index), w.Staged.GetRowCountCheckSQL(index, getTable(index)))
+			if sql := w.Staged.GetRowCountCheckSQL(index, getTable(index)); sql != "" && !hasTriggers(index) {
+				w.queueTableSQL(getTable(index), sql)
 			}
 		}
 	}

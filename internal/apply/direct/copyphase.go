@@ -11,7 +11,6 @@ import (
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -22,7 +21,7 @@ import (
 //	copyStarting ---> CopySwitching ---> committed; the next session drops the staging tables
 //	                    |      ^
 //	                    +--> copyRepairing    DDL has outdated a table, or the subscriber has lost its rows
-//	                    +--> copyRefreshing   readers prevent the swap, or a connection has failed
+//	                    +--> copyRefreshing   a connection has failed, or the Copy entry has waited for a lock
 //	                    +--> copyReloading    the Copy entry has failed with all fallbacks
 //
 // A change of the pending copies leads to copyStarting from every phase.
@@ -43,17 +42,12 @@ const (
 	CopyPausing
 )
 
-// maxSwapTimeoutCount is the number of times that the stream continues because readers or prepared transactions prevent a swap. The
-// rows are then inserted instead, which pauses the stream for much longer.
-const maxSwapTimeoutCount = 10
-
 // CopyAttempt is what one session of a copy passes to the next.
 type CopyAttempt struct {
 	Settings order.Settings // has the pending copies to which the other fields refer
 	Phase    copyPhase
 	Staged   *copier.Result // of the last copier.Load that has succeeded
 	copyFallbacks
-	swapTimeoutCount  int
 	wasReloaded       bool             // after a failure that was not reported
 	wasSwitchRefused  bool             // by the relay
 	PausingTable      schema.TableName // in CopyPausing
@@ -97,10 +91,6 @@ func (a *CopyAttempt) FinishSession(err error, hasReachedCopyEntry bool) error {
 		return order.NewRestart("%v", err)
 	case protocol.HasCode(err, protocol.CodeCopyOutdated): // copier.Load counts these restarts
 		a.Phase = copyRepairing
-		return order.NewBoundedRestart("%v", err)
-	case failure.HasCode(err, failure.CodeCopyWaiting):
-		a.Phase = copyRefreshing
-		a.swapTimeoutCount++
 		return order.NewBoundedRestart("%v", err)
 	case isStop && stop.IsCopy && a.addFallbacks(err):
 		return order.NewBoundedRestart("%v", err)

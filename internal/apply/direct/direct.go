@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/apply/batch"
 	"pgfanout/internal/apply/locks"
 	"pgfanout/internal/apply/order"
@@ -28,6 +30,7 @@ type Applier struct {
 	AcquireIdleWriter func() (*target.Writer, error)
 	LockWatcher       *locks.Watcher
 	OpenWriter        func() (*target.Writer, error)
+	AttachWriter      func(*pgx.Conn) (*target.Writer, error)
 	// RequireCurrentSettings is that of the applier.
 	RequireCurrentSettings func() error
 
@@ -170,11 +173,17 @@ func (d *Applier) writeMessages(w *entryWriter, current order.Entry) (err error)
 }
 
 func (d *Applier) beginTransaction(w *entryWriter, isInDoubt bool) error {
-	writer, err := d.AcquireIdleWriter()
+	writer, err := w.copy.takePreinstalledWriter(d.AttachWriter)
+	if writer != nil {
+		w.continueWrites(writer)
+	} else if err == nil {
+		if writer, err = d.AcquireIdleWriter(); err == nil {
+			w.beginWrites(writer)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	w.beginWrites(writer)
 	if isInDoubt {
 		w.writer.Conn.Queue(store.MarkInDoubtSQL)
 	}

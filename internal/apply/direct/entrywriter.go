@@ -88,6 +88,9 @@ func (w *entryWriter) applyRow(message entry.Message) error {
 	if err = w.addOperation(table, batch.NewOperation(message, row)); err != nil {
 		return err
 	}
+	if err = w.copy.recordKeys(row); err != nil {
+		return err
+	}
 	return w.countChange(message)
 }
 
@@ -101,6 +104,9 @@ func (w *entryWriter) applyTruncate(message entry.Message) error {
 		table, err := w.GetTable(id)
 		if err != nil {
 			return err
+		}
+		if recorder := w.copy.keyRecorders[id]; recorder != nil {
+			recorder.RecordTruncation()
 		}
 		truncation.Tables = append(truncation.Tables, table)
 		w.locked[table.Source.Name] = table

@@ -55,6 +55,11 @@ func (w *partWriter) beginWrites(writer *target.Writer) {
 	} else {
 		writer.Conn.Begin()
 	}
+	w.continueWrites(writer)
+}
+
+// continueWrites takes a writer that has an open transaction.
+func (w *partWriter) continueWrites(writer *target.Writer) {
 	w.writer = writer
 	if w.header.Kind == entry.Copy {
 		writer.OmitGuards()

@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
@@ -52,6 +53,8 @@ type StagingLoader struct {
 	Logger             *slog.Logger
 	Settings           order.Settings // at the start of the session
 	MaxConnectionCount int
+	Preinstaller       *copier.Preinstaller
+	IsDeparted         map[pg.OID]bool // see connection.Control
 }
 
 func (s *StagingLoader) OpenWriter() (*target.Writer, error) {
@@ -110,6 +113,8 @@ func (s *StagingLoader) StageTables(attempt *CopyAttempt) error {
 			StoreID: s.Store.ID, IsInitial: isInitial, IsRequested: isRequested,
 			KeepsPartitions: s.Subscription.KeepsPartitions(), DropsTables: s.Subscription.GetSchemaChanges() == config.SchemaChangesAll,
 		},
+		Preinstaller: s.Preinstaller, PendingCopies: s.Settings.CopyTables, IsDeparted: s.IsDeparted, HasEntryFailed: attempt.hasEntryFailed,
+		GetAppliedLSN: s.StatusTracker.GetAppliedLSN, IsRejection: sessionerror.IsRejection,
 		IsPaused:           s.Settings.IsPaused(),
 		MaxConnectionCount: min(s.MaxConnectionCount, cmp.Or(s.Subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
 		FollowsSchema:      s.Subscription.GetSchemaChanges() != config.SchemaChangesNone,
@@ -147,6 +152,7 @@ func (s *StagingLoader) StageTables(attempt *CopyAttempt) error {
 	if err != nil {
 		return err
 	}
+	s.StatusTracker.Copy.SetPhase(protocol.CopyPhaseInstalling)
 	attempt.Phase = CopySwitching
 	attempt.Staged = staged
 	attempt.malformedValueCount = 0

@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"slices"
 
+	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
@@ -77,8 +80,14 @@ func (p *Tracker) describeCopy(report *protocol.Report) {
 	report.State = protocol.StateCopying
 	report.CopiedRowCount = status.RowCount
 	report.EstimatedRowCount = status.EstimatedRowCount
-	if status.RowsPerSecond > 0 {
+	if p.applied.NeedsCopy() {
+		report.CopyPhase = status.Phase
+		report.CopyPause = p.describePause(status)
+	}
+	if status.Table != (schema.TableName{}) {
 		report.CopyTable = sessionerror.ToUTF8(p.info.Encoding, status.Table.String())
+	}
+	if status.RowsPerSecond > 0 {
 		report.CopyRowsPerSecond = status.RowsPerSecond
 		report.CopyRemainingSeconds = status.RemainingTime.Seconds()
 	}
@@ -96,6 +105,24 @@ func (p *Tracker) describeCopy(report *protocol.Report) {
 	report.State = protocol.StateBlocked
 	report.ErrorLSN = getCopyLSN(p.applied)
 	report.Error = report.Failure.Describe(p.Subscription)
+}
+
+// describePause returns protocol.CopyRate.CopyPause. A first copy has no other tables.
+func (p *Tracker) describePause(status copier.Status) string {
+	const prefix = "all tables are paused until the copy commits"
+	getName := func(name schema.TableName) string { return sessionerror.ToUTF8(p.info.Encoding, name.String()) }
+	switch index := slices.IndexFunc(p.applied.CopyTables, entry.PendingCopy.IsPaused); {
+	case p.applied.Generation == 0:
+	case index >= 0 && p.applied.CopyTables[index].Table == schema.TableName{}:
+		return prefix + ", because the change log no longer has a prepared transaction"
+	case index >= 0:
+		return prefix + ", because the stream cannot continue without the rows of table " + getName(p.applied.CopyTables[index].Table)
+	case status.Phase == protocol.CopyPhaseInstalling && status.PauseReason != "":
+		return prefix + "; table " + getName(status.PauseTable) + ": " + status.PauseReason
+	case status.Phase == protocol.CopyPhaseInstalling:
+		return prefix
+	}
+	return ""
 }
 
 // IncludeAdopted returns a state for display whose Prepared also has the adopted transactions.

@@ -62,6 +62,16 @@ func (s *Store) Join(ctx context.Context, conn *pgx.Conn, epoch Epoch) error {
 	return nil
 }
 
+// Detach exempts a connection that has joined from the fences of its own epoch. It must commit no row of a replicated table until it joins again.
+func (s *Store) Detach(ctx context.Context, conn *pgx.Conn, epoch Epoch) error {
+	_, err := conn.Exec(ctx, "SELECT pg_catalog.pg_advisory_unlock_shared($1) FROM pg_catalog.pg_advisory_lock_shared($2)", s.ID.getLockKey(lockFence, 0), s.getDetachedLockKey(epoch))
+	return err
+}
+
+func (s *Store) getDetachedLockKey(epoch Epoch) int64 {
+	return s.ID.getLockKey(lockDetached, int64(epoch)&lockValueMask)
+}
+
 // ClaimEpoch starts a new epoch, which supersedes all earlier appliers. It returns ErrSuperseded unless previous is nil or the
 // stored epoch, so that a standby which was paused after its decision to take over does not supersede its successor.
 func (s *Store) ClaimEpoch(ctx context.Context, previous *Epoch) (epoch Epoch, err error) {
@@ -74,7 +84,7 @@ func (s *Store) ClaimEpoch(ctx context.Context, previous *Epoch) (epoch Epoch, e
 	return epoch, err
 }
 
-// Fence terminates all other connections of the subscription's appliers and waits until they have
+// Fence terminates all other connections of the subscription's appliers, except those that epoch has detached, and waits until they have
 // exited, after which the state is stable. It holds the fence lock exclusively until Unfence.
 //
 // An applier passes its epoch, after StartSession. The epoch is stored again, because a subscriber that was
@@ -82,31 +92,32 @@ func (s *Store) ClaimEpoch(ctx context.Context, previous *Epoch) (epoch Epoch, e
 func (s *Store) Fence(ctx context.Context, epoch Epoch) error {
 	key := s.ID.getLockKey(lockFence, 0)
 	terminationTimes := map[int32]time.Time{}
-	for {
-		var isLocked bool
+	for isLocked := false; ; {
 		var current Epoch
-		err := s.Conn.QueryRow(ctx, `SELECT pg_catalog.pg_try_advisory_lock($1), epoch, may_replace_rows, is_dropped
-			FROM pgfanout.subscriptions WHERE id = $2`, key, s.ID).Scan(&isLocked, &current, &s.MayReplaceRows, &s.IsDropped)
+		err := s.Conn.QueryRow(ctx, `SELECT CASE WHEN $3 THEN true ELSE pg_catalog.pg_try_advisory_lock($1) END, epoch, may_replace_rows, is_dropped
+			FROM pgfanout.subscriptions WHERE id = $2`, key, s.ID, isLocked).Scan(&isLocked, &current, &s.MayReplaceRows, &s.IsDropped)
 		switch {
 		case err != nil:
 			return err
 		case epoch != 0 && current > epoch:
 			return ErrSuperseded
-		case isLocked:
-			_, err = s.Conn.Exec(ctx, "UPDATE pgfanout.subscriptions SET epoch = $2 WHERE id = $1 AND epoch < $2", s.ID, epoch)
-			return err
 		}
 		// A default role need not have the privileges of its login.
 		rows, _ := s.Conn.Query(ctx, `SELECT (SELECT pg_catalog.set_config('role', 'none', true) FROM pg_catalog.pg_stat_get_activity(l.pid) WHERE NOT pg_catalog.pg_has_role(usesysid, 'USAGE')
 				AND pg_catalog.pg_has_role(session_user, usesysid, 'USAGE')), pg_catalog.pg_terminate_backend(pid), pid FROM pg_catalog.pg_locks l
-			WHERE `+advisoryLockCondition+` AND `+lockKeyExpression+` = $1 AND granted AND mode = 'ShareLock'
-			AND pid <> pg_catalog.pg_backend_pid()`, key)
+			WHERE `+advisoryLockCondition+` AND granted AND mode = 'ShareLock' AND pid <> pg_catalog.pg_backend_pid()
+			AND (`+lockKeyExpression+` = $1 OR `+lockKeyExpression+` BETWEEN $2 AND $3 AND `+lockKeyExpression+` <> $4)`,
+			key, s.ID.getLockKey(lockDetached, 0), s.ID.getLockKey(lockDetached, lockValueMask), s.getDetachedLockKey(epoch))
 		pids, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (pid int32, err error) {
 			err = row.Scan(nil, nil, &pid)
 			return pid, err
 		})
 		if err != nil {
 			return fmt.Errorf("terminate the previous applier's connections: %w", err)
+		}
+		if isLocked && len(pids) == 0 {
+			_, err = s.Conn.Exec(ctx, "UPDATE pgfanout.subscriptions SET epoch = $2 WHERE id = $1 AND epoch < $2", s.ID, epoch)
+			return err
 		}
 		slices.Sort(pids)
 		for _, pid := range pids {

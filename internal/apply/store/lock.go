@@ -12,6 +12,8 @@ const (
 	lockGroup
 	// lockOmittedParent, without a subscription ID, marks a transaction in which pgfanout.lock_partition_parent has omitted a table's lock.
 	lockOmittedParent
+	// lockDetached, with an epoch, marks a connection that outlasts the sessions of that applier; see Store.Detach.
+	lockDetached
 	lockKindBits  = 3
 	lockValueBits = 53
 	lockValueMask = 1<<lockValueBits - 1

@@ -109,6 +109,11 @@ func listPublisherKey(source *schema.Table, definition *schema.Definition) (inde
 	return indexes
 }
 
+// IsKeyUnique reports whether the publisher's definition, which may be nil, lets no two rows have identical values of Key.
+func (t CopyGenerator) IsKeyUnique(definition *schema.Definition) bool {
+	return t.Key != nil && definition != nil && slices.ContainsFunc(definition.Indexes, t.impliesKey)
+}
+
 // impliesKey reports whether an index of the publisher makes Key unique there.
 func (t CopyGenerator) impliesKey(index schema.Index) bool {
 	return isPlainUniqueIndex(index) && !slices.ContainsFunc(index.Columns, func(number int16) bool { return !slices.Contains(t.Key, t.Source.FindColumnByNumber(number)) })
@@ -135,7 +140,7 @@ func newMerge(table CopyGenerator, rows string, options MergeOptions) *merge {
 	switch publisherKey := listPublisherKey(table.Source, definition); {
 	case table.Key == nil:
 		m.keyColumns = publisherKey
-	case definition == nil || !slices.ContainsFunc(definition.Indexes, table.impliesKey):
+	case !table.IsKeyUnique(definition):
 		m.extraColumns = slices.DeleteFunc(publisherKey, func(index int) bool { return slices.Contains(table.Key, index) })
 	}
 	return m
@@ -146,7 +151,7 @@ func (m *merge) listStatements() (statements []string) {
 	var isSameKey string
 	if m.Key != nil {
 		addStatement(m.buildKeyCheck())
-		isSameKey = m.formatColumns(m.Key, "t.%[1]s::%[4]s %[3]s s.pgfanout_%[2]d::%[4]s", " AND ") + m.formatExtraCondition("t.%[1]s")
+		isSameKey = m.formatKeyCondition("t", "s") + m.formatExtraCondition("t.%[1]s")
 	} else if len(m.keyColumns) > 0 {
 		isSameKey = m.formatUnenforcedKeyCondition()
 	}

@@ -78,8 +78,11 @@ func (s *Subscription) formatRow(now time.Time) []string {
 		if s.EstimatedRowCount > 0 {
 			state += fmt.Sprintf(" (%d%%)", min(100*s.CopiedRowCount/s.EstimatedRowCount, 99))
 		}
+		if s.CopyPhase != "" {
+			state += ", " + strings.TrimSpace(string(s.CopyPhase)+" "+s.CopyTable)
+		}
 		if s.CopyRowsPerSecond > 0 {
-			state += fmt.Sprintf(", %s, %.0f rows/s, %s left", s.CopyTable, s.CopyRowsPerSecond, time.Duration(s.CopyRemainingSeconds)*time.Second)
+			state += fmt.Sprintf(", %.0f rows/s, %s left", s.CopyRowsPerSecond, time.Duration(s.CopyRemainingSeconds)*time.Second)
 		}
 	}
 	if s.AppliedLSN != 0 {
@@ -101,6 +104,9 @@ func (s *Subscription) formatRow(now time.Time) []string {
 }
 
 func (s *Subscription) writeProblem(text *strings.Builder, now time.Time) {
+	if s.CopyPause != "" {
+		fmt.Fprintf(text, "\n%s: %s\n", s.Name, s.CopyPause)
+	}
 	if s.State == protocol.StateCopying && s.CopyRestart != "" {
 		fmt.Fprintf(text, "\n%s: %s\n", s.Name, s.CopyRestart)
 	}

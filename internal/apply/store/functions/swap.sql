@@ -146,8 +146,8 @@ END $$;
 
 -- Swaps all tables or none, and returns which. A barrier must follow the last change of the staged rows: a snapshot
 -- that precedes this transaction finds the new tables by their names, and must see every row of all of them.
--- With can_retry, a timeout is an error, and so is a barrier that a later attempt may pass.
-CREATE OR REPLACE FUNCTION pgfanout.swap_tables(old_tables regclass[], staging_tables regclass[], timeout interval, can_retry boolean) RETURNS boolean
+DROP FUNCTION IF EXISTS pgfanout.swap_tables(regclass[], regclass[], interval, boolean);
+CREATE OR REPLACE FUNCTION pgfanout.swap_tables(old_tables regclass[], staging_tables regclass[], timeout interval) RETURNS boolean
 LANGUAGE plpgsql SET lock_timeout = '100ms' SET enable_seqscan = on AS $$
 DECLARE
     deadline constant timestamptz := clock_timestamp() + timeout;
@@ -166,5 +166,5 @@ BEGIN
                 RETURN false;
         END;
     END LOOP;
-    RETURN can_retry AND pgfanout.raise_failure('copy_waiting', '', '', 'readers or prepared transactions of the subscriber prevent the swap');
+    RETURN false;
 END $$;

@@ -1,0 +1,147 @@
+package target
+
+import (
+	"fmt"
+
+	"pgfanout/internal/base/pg"
+)
+
+// KeyedMerge generates the statements that make a table equal to a staging table, in time proportional to the number of pending keys.
+// Outside those keys, the two tables must be equal already. Each result is for pgfanout.execute_bulk.
+//
+// The statements call the table t, the staged rows s, and the pending keys k.
+type KeyedMerge struct {
+	CopyGenerator
+	Rows string // the staging table, which has the types of the table
+	Keys string // a table from GetKeyTableSQL for Key
+}
+
+// useLookupsSQL lasts until pgfanout.execute_bulk returns. Neither the pending keys nor uncommitted rows have statistics.
+const useLookupsSQL = "SET LOCAL enable_nestloop = on; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_material = off;"
+
+// isOwnRowSQL is the condition that the current transaction has written the row t, outside a subtransaction.
+const isOwnRowSQL = "t.xmin OPERATOR(pg_catalog.=) pg_catalog.pg_current_xact_id()::pg_catalog.xid"
+
+// RunsSubscriberCode reports whether a write of the table can run a trigger, or a default that reads or writes any table.
+func (t CopyGenerator) RunsSubscriberCode() bool { return t.HasTriggers() || t.QueryKinds != 0 }
+
+// HasUnpublishedColumns ignores generated columns.
+func (t CopyGenerator) HasUnpublishedColumns() bool { return len(t.unpublishedColumns) > 0 }
+
+// formatKeyCondition compares Key in the rows of two aliases. The alias s has the column names of merge.source.
+func (t *Table) formatKeyCondition(left, right string) string {
+	formatOperand := func(alias string) string {
+		if alias == "s" {
+			return "s.pgfanout_%[2]d::%[4]s"
+		}
+		return alias + ".%[1]s::%[4]s"
+	}
+	return t.formatColumns(t.Key, formatOperand(left)+" %[3]s "+formatOperand(right), " AND ")
+}
+
+// keyedStatements is a KeyedMerge whose tables the role of its statements can use.
+type keyedStatements struct {
+	*merge
+	keys string
+	// plainSource is merge.source for a statement that writes no row of the table.
+	plainSource string
+}
+
+// formatScript returns the result of listStatements, within the statements of ShareRows.
+func (m KeyedMerge) formatScript(options MergeOptions, listStatements func(keyedStatements) []string) []string {
+	return m.ShareRows(func(shared ...string) (statements []string) {
+		if m.IsConfined() {
+			statements = append(statements, "GRANT INSERT, DELETE ON "+shared[1]+" TO "+m.ownerRole)
+		}
+		plainSource := "(SELECT " + m.formatAllColumns("%[1]s AS pgfanout_%[2]d") + " FROM " + shared[0] + " s) s"
+		return append(statements, listStatements(keyedStatements{newMerge(m.CopyGenerator, shared[0], options), shared[1], plainSource})...)
+	}, m.Rows, m.Keys)
+}
+
+// formatPendingCondition returns the condition that the row of alias has a pending key.
+func (s keyedStatements) formatPendingCondition(alias string) string {
+	return "EXISTS (SELECT FROM " + s.keys + " k WHERE " + s.formatKeyCondition(alias, "k") + ")"
+}
+
+func (s keyedStatements) confineLookups(sql string) string {
+	return useLookupsSQL + s.ConfineStatement(sql, false)
+}
+
+func (s keyedStatements) formatRowEquality() string {
+	assigned, fixed := s.splitColumns(true)
+	return s.formatEquality(append(assigned, fixed...))
+}
+
+// buildReduction removes the pending keys whose rows are equal or absent on both sides. No lookup finds a key with a NULL, so that key stays.
+func (s keyedStatements) buildReduction() string {
+	return s.confineLookups(fmt.Sprintf(`DELETE FROM %s k WHERE pg_catalog.num_nulls(%s) = 0 AND coalesce(
+		(SELECT pg_catalog.bool_and(EXISTS (SELECT FROM %s t WHERE %s AND %s OFFSET 0)) FROM %s WHERE %s), NOT EXISTS (SELECT FROM %[3]s t WHERE %[8]s OFFSET 0))`,
+		s.keys, s.formatColumns(s.Key, "k.%[1]s", ", "), s.name, s.formatKeyCondition("t", "s"), s.formatRowEquality(), s.plainSource,
+		s.formatKeyCondition("s", "k"), s.formatKeyCondition("t", "k")))
+}
+
+// buildOwnRowDeletion needs no Saver, because such a row has only staged values and defaults.
+func (s keyedStatements) buildOwnRowDeletion() string {
+	return s.confineLookups("DELETE FROM " + s.name + " t WHERE " + isOwnRowSQL + " AND " + s.formatPendingCondition("t"))
+}
+
+// buildInsertion inserts the staged rows that satisfy condition, unless the table has their keys.
+func (s keyedStatements) buildInsertion(condition string) string {
+	return s.confineLookups(fmt.Sprintf("%s SELECT * FROM %s WHERE %s AND NOT EXISTS (SELECT FROM %s t WHERE %s OFFSET 0)",
+		s.getInsertPrefix(), s.source, condition, s.name, s.formatKeyCondition("t", "s")))
+}
+
+// ListComparisonStatements reads both tables, and adds the keys that differ to the pending keys.
+func (m KeyedMerge) ListComparisonStatements() []string {
+	return m.formatScript(MergeOptions{}, func(s keyedStatements) []string {
+		return []string{s.ConfineStatement(fmt.Sprintf("INSERT INTO %s SELECT %s FROM %s FULL JOIN %s t ON %s WHERE pg_catalog.num_nulls(%s) > 0 OR NOT %s",
+			s.keys, s.formatColumns(s.Key, "coalesce(s.pgfanout_%[2]d, t.%[1]s)", ", "), s.plainSource, s.name, s.formatKeyCondition("t", "s"),
+			s.formatColumns(s.Key, "s.pgfanout_%[2]d, t.%[1]s", ", "), s.formatRowEquality()), false)}
+	})
+}
+
+// ListAbsentRowStatements inserts the rows of Rows, which may be a parenthesized query here, whose keys the table lacks.
+func (m KeyedMerge) ListAbsentRowStatements() []string {
+	return m.formatScript(MergeOptions{}, func(s keyedStatements) []string { return []string{s.buildInsertion("true")} })
+}
+
+// ListReductionStatements removes the pending keys that need no write. With insertsRows, it first replaces the rows of those keys
+// that the current transaction has inserted, and inserts the absent ones. It changes no committed row.
+func (m KeyedMerge) ListReductionStatements(insertsRows bool) []string {
+	return m.formatScript(MergeOptions{}, func(s keyedStatements) []string {
+		if !insertsRows {
+			return []string{s.buildReduction()}
+		}
+		return []string{s.buildOwnRowDeletion(), s.buildInsertion(s.formatPendingCondition("s")), s.buildReduction()}
+	})
+}
+
+// ListOwnRowDeletions deletes the rows that the current transaction has inserted: all, or only those with pending keys.
+func (m KeyedMerge) ListOwnRowDeletions(deletesAll bool) []string {
+	return m.formatScript(MergeOptions{}, func(s keyedStatements) []string {
+		if deletesAll {
+			return []string{s.ConfineStatement("DELETE FROM "+s.name+" t WHERE "+isOwnRowSQL, false)}
+		}
+		return []string{s.buildOwnRowDeletion()}
+	})
+}
+
+// ListKeyedMergeStatements is ListMergeStatements for the pending keys, which it then reduces. options.IsPairingUnproven must be false.
+// It leaves a key pending if an identity column differs, and fails with a unique violation if rows have exchanged unique values.
+func (m KeyedMerge) ListKeyedMergeStatements(options MergeOptions) []string {
+	return m.formatScript(options, func(s keyedStatements) []string {
+		isSameKey, isPending := s.formatKeyCondition("t", "s"), s.formatPendingCondition("t")
+		statements := append(s.listOverwriteStatements(isSameKey+" AND "+isPending), s.Saver.ListWriteStatements(s.Table, fmt.Sprintf(
+			"DELETE FROM %s t WHERE %s AND NOT EXISTS (SELECT FROM %s WHERE %s OFFSET 0) RETURNING %s", s.name, isPending, s.source, isSameKey, s.formatDeletedRowText()), SaveDeleted)...)
+		for index := range statements {
+			statements[index] = useLookupsSQL + statements[index]
+		}
+		return append(statements, s.confineLookups(s.buildUpdate(isSameKey+" AND "+isPending, true)), s.buildInsertion(s.formatPendingCondition("s")), s.buildReduction())
+	})
+}
+
+// GetFileListSQL returns a query whose result changes when the table or a partition is truncated, rewritten, attached or detached.
+func (t CopyGenerator) GetFileListSQL() string {
+	return fmt.Sprintf("SELECT ARRAY(SELECT ROW(member, pg_catalog.pg_relation_filenode(member)) FROM (%s) members ORDER BY member)::text FROM pg_catalog.pg_class c WHERE oid = %s::pg_catalog.regclass",
+		membersSQL, pg.QuoteLiteral(t.Source.Name.Quote()))
+}
