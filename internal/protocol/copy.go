@@ -63,6 +63,28 @@ type CopySnapshot struct {
 	// The snapshot contains every commit at or below OldestActiveLSN, and none above End.
 	OldestActiveLSN pg.LSN      `json:"horizon_lsn"`
 	End             pg.Position `json:"end"`
+	// Summary is zero, or its LSN is between OldestActiveLSN and End.
+	Summary LogSummary `json:"summary,omitzero"`
+}
+
+// GetStartLSN returns the LSN from which a copy reads the change log for the snapshot.
+func (s *CopySnapshot) GetStartLSN() pg.LSN { return max(s.OldestActiveLSN, s.Summary.LSN) }
+
+// LogSummary replaces the change log up to LSN for a snapshot. The snapshot contains every commit up to there, and each Prepare entry that
+// it lacks has only row changes.
+type LogSummary struct {
+	LSN pg.LSN `json:"lsn"`
+	// TargetHash identifies the copied tables, on which the other fields depend.
+	TargetHash uint64 `json:"target_hash,string"`
+	// RedefinitionLSN is that of the last entry which has changed the definition of one of those tables, or 0.
+	RedefinitionLSN pg.LSN              `json:"redefinition_lsn"`
+	Prepares        []SummarizedPrepare `json:"prepares"` // those without a verdict, in LSN order
+}
+
+// SummarizedPrepare is a Prepare entry of a LogSummary.
+type SummarizedPrepare struct {
+	LSN           pg.LSN `json:"lsn"`
+	IsOverlapping bool   `json:"overlapping,omitzero"` // it may change a copied table
 }
 
 // History tells apart the histories of a publisher that a restore has given the same timeline and LSNs.

@@ -41,6 +41,9 @@ type SubscriptionStatus struct {
 
 	TransactionCount int64 `json:"transaction_count"`
 	PreparedCount    int   `json:"prepared_count"`
+
+	CopyPhase string `json:"copy_phase"`
+	CopyPause string `json:"copy_pause"`
 }
 
 // Status is the output of `pgfanout status --json`.

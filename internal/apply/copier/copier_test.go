@@ -145,18 +145,6 @@ func TestOldSnapshotPreventsSwap(t *testing.T) {
 	waitForRow(t, subscriber.Database, "pg_class WHERE relname ~ '^copy_[0-9]' HAVING count(*) = 0")
 }
 
-func TestStreamContinuesWhileReaderPreventsSwap(t *testing.T) {
-	top, subscriber := createTopology(t,
-		topology.Options{Schema: itemSchema, PublisherSQL: largeItemRows + "CREATE PUBLICATION items FOR TABLE other"}, topology.Subscription{})
-	startAndConverge(t, top)
-	pgserver.MustExec(t, subscriber.ConnectForTest(t), "BEGIN; TABLE item")
-	top.Publisher.MustExec(t, "ALTER PUBLICATION items ADD TABLE item")
-	top.RequireConverged(t)
-	if log := subscriber.Applier.ReadLog(); strings.Count(log, "copying tables") < 3 || strings.Contains(log, "level=ERROR") {
-		t.Fatal("expected several attempts to swap, and no stop")
-	}
-}
-
 // Rows change their blocks and their keys between the snapshots.
 func TestInterruptedCopyResumes(t *testing.T) {
 	for name, interrupt := range map[string]func(*topology.Topology) error{

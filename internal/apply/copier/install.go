@@ -159,7 +159,7 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 		return "", err
 	}
 	body := r.policy.StoreID.GetCopyRecordSQL(getRegclassSQL(table.source.Name), table.plan.IsFullyPublished)
-	if guard != nil && !table.isPreinstalled() { // that table was empty, and no row of it is replaced
+	if guard != nil && !table.isAdded() { // that table was empty, and no row of it is replaced
 		body += "EXECUTE " + pg.QuoteLiteral(guard.GetSQL()) + ";"
 	}
 	body += r.policy.StoreID.GetTableClaimSQL(table.source.Name, table.source.OID) + ";"
@@ -272,7 +272,7 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	switch {
 	case table.preinstalled == nil:
 		body = r.formatFullInstallation(index, destination)
-	case !table.isPreinstalled():
+	case !table.isAdded():
 		body = r.formatKeyedInstallation(table, destination, r.formatFullInstallation(index, destination))
 	}
 	if target.NewCopyGenerator(destination).IsPartitioned() {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -15,7 +14,6 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
@@ -49,6 +47,9 @@ type preinstalledTable struct {
 	merge          target.KeyedMerge // Keys is empty if the table cannot be refreshed
 	pendingModel   *target.Table     // of merge.Keys, or nil
 	stagedRowCount int64
+	// These describe the staging table.
+	stagingName string // as SQL
+	isUnmapped  bool
 	// isAdded reports that the stream does not write the table, and that it was empty.
 	isAdded bool
 	// mayInsert and hasOwnRows report that the open transaction may insert rows, and that it has.
@@ -66,10 +67,10 @@ func (r *Result) isMergeKeyed(table *stagedTable, destination *target.Table) boo
 
 // planPreinstallation returns nil, and sets table.fullMergeReason, if the Copy entry must do all the work for a table.
 func (l *loader) planPreinstallation(ctx context.Context, result *Result, table *stagedTable) (*preinstalledTable, error) {
-	destination := table.destination
+	destination := table.subscriberTable
 	switch {
-	case destination == nil:
-		table.fullMergeReason = "its columns or types differ on the subscriber, or run code of its owner"
+	case destination == nil || table.destination == nil && (table.hasAddedValues() || target.NewCopyGenerator(destination).GetConversionCheckSQL("") != ""):
+		table.fullMergeReason = "its columns change with the copy, or its values need a check"
 		return nil, nil
 	case destination.IsHypertable():
 		table.fullMergeReason = "it is a hypertable"
@@ -85,9 +86,11 @@ func (l *loader) planPreinstallation(ctx context.Context, result *Result, table 
 		return nil, nil
 	}
 	planned := &preinstalledTable{
-		merge:          target.KeyedMerge{CopyGenerator: target.NewCopyGenerator(destination), Rows: table.staging.GetTableName().Quote()},
+		merge: target.KeyedMerge{CopyGenerator: target.NewCopyGenerator(destination)}, stagingName: table.staging.GetTableName().Quote(),
+		isUnmapped:     table.destination == nil,
 		stagedRowCount: table.staging.RowCount, mayInsert: l.Preinstaller.failureCount < maxInsertionFailureCount,
 	}
+	planned.merge.Rows = planned.formatRows(planned.stagingName)
 	if slices.ContainsFunc(l.PendingCopies, func(pending entry.PendingCopy) bool {
 		return pending.Table == table.source.Name && pending.Mode == entry.CopyModeOmit
 	}) {
@@ -102,7 +105,11 @@ func (l *loader) planPreinstallation(ctx context.Context, result *Result, table 
 	switch {
 	case planned.isAdded && table.keyColumns == nil:
 		return planned, nil
-	case table.keyColumns == nil || !hasIndex || !planned.isAdded && !planned.merge.IsKeyUnique(parseDefinition(table.plan)):
+	case planned.isUnmapped && !planned.merge.HasUnmappedKey():
+		table.fullMergeReason = "its key needs a conversion"
+		return nil, nil
+	case table.keyColumns == nil || !hasIndex || !slices.Equal(slices.Sorted(slices.Values(table.keyColumns)), slices.Sorted(slices.Values(destination.Key))),
+		!planned.isAdded && !planned.merge.IsKeyUnique(parseDefinition(table.plan)):
 		table.fullMergeReason = "it has no key that is unique on both servers"
 		return nil, nil
 	case !planned.isAdded && (guard != nil || !result.isMergeKeyed(table, destination)):
@@ -112,6 +119,14 @@ func (l *loader) planPreinstallation(ctx context.Context, result *Result, table 
 	planned.merge.Keys = table.staging.GetPendingTableName().Quote()
 	planned.pendingModel, err = l.recreateKeyTable(ctx, table, table.staging.GetPendingTableName())
 	return planned, err
+}
+
+// formatRows takes a FROM item with the columns of the staging table, and returns one with the subscriber's types.
+func (t *preinstalledTable) formatRows(stagedRows string) string {
+	if t.isUnmapped {
+		return t.merge.GetConversionSQL(stagedRows + " staged")
+	}
+	return stagedRows
 }
 
 func (t *preinstalledTable) formatHasRowsCondition() string {
@@ -127,7 +142,9 @@ func (l *loader) startPreinstallation(ctx context.Context, result *Result) (hasS
 	switch {
 	case l.HasEntryFailed || l.Preinstaller.failureCount >= maxFailureCount:
 		commonReason = "the attempts to avoid that have failed"
-	case slices.ContainsFunc(result.tables, func(table *stagedTable) bool { return table.runsSubscriberCode }):
+	case slices.ContainsFunc(result.tables, func(table *stagedTable) bool {
+		return table.subscriberTable != nil && target.NewCopyGenerator(table.subscriberTable).RunsSubscriberCode()
+	}):
 		commonReason = "a copied table has a trigger or a default that can write other tables"
 	}
 	tables := map[string]*preinstalledTable{}
@@ -217,8 +234,9 @@ func beginTransaction(ctx context.Context, conn *pgx.Conn) (err error) {
 	return err
 }
 
-func (p *preinstallation) runBulk(table *preinstalledTable, statements ...string) error {
-	_, err := p.conn.Exec(p.ctx, getBlockSQL(formatExecutions(table.merge.Table, statements)))
+// runBulk starts no subtransaction, whose rows target.KeyedMerge would take for another session's.
+func (p *preinstallation) runBulk(statements ...string) error {
+	_, err := p.conn.Exec(p.ctx, target.FormatBulkExecution(statements))
 	return err
 }
 
@@ -275,7 +293,7 @@ func (p *preinstallation) startTable(table *preinstalledTable, progress *Progres
 	}
 	if !table.isAdded {
 		progress.startPhase(time.Now(), protocol.CopyPhaseComparing, merge.Source.Name, table.stagedRowCount, table.stagedRowCount)
-		if err = p.runBulk(table, merge.ListComparisonStatements()...); err != nil {
+		if err = p.runBulk(merge.ListComparisonStatements()...); err != nil {
 			return err
 		}
 		return p.countKeys(table)
@@ -292,14 +310,15 @@ func (p *preinstallation) insertRows(table *preinstalledTable, progress *Progres
 	merge := table.merge
 	progress.startPhase(time.Now(), protocol.CopyPhaseInserting, merge.Source.Name, 0, table.stagedRowCount)
 	var blockCount int64
-	err := p.queryValue(p.ctx, "SELECT pg_catalog.pg_relation_size("+pg.QuoteLiteral(merge.Rows)+") / pg_catalog.current_setting('block_size')::int", &blockCount)
+	err := p.queryValue(p.ctx, "SELECT pg_catalog.pg_relation_size("+pg.QuoteLiteral(table.stagingName)+") / pg_catalog.current_setting('block_size')::int", &blockCount)
 	chunkCount := min(maxChunkCount, blockCount/minChunkBlockCount+1)
 	for index := int64(0); err == nil && index < chunkCount; index++ {
-		merge.Rows = fmt.Sprintf("(SELECT * FROM %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)')", table.merge.Rows, blockCount*index/chunkCount, blockCount*(index+1)/chunkCount)
+		merge.Rows = table.formatRows(fmt.Sprintf("(SELECT * FROM %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)')",
+			table.stagingName, blockCount*index/chunkCount, blockCount*(index+1)/chunkCount))
 		if table.isAdded {
-			err = p.runBulk(table, merge.GetInsertSQL(merge.Rows))
+			err = p.runBulk(merge.GetInsertSQL(merge.Rows))
 		} else {
-			err = p.runBulk(table, merge.ListAbsentRowStatements()...)
+			err = p.runBulk(merge.ListAbsentRowStatements()...)
 		}
 		progress.addRows(merge.Source.Name, table.stagedRowCount*(index+1)/chunkCount-table.stagedRowCount*index/chunkCount)
 	}
@@ -321,13 +340,17 @@ func (p *preinstallation) reduceKeys(table *preinstalledTable) error {
 	if err := p.countKeys(table); err != nil || table.pendingKeyCount == 0 {
 		return err
 	}
-	if err := p.runBulk(table, table.merge.ListReductionStatements(table.hasOwnRows)...); err != nil {
+	statements := table.merge.ListReductionStatements(table.hasOwnRows)
+	if table.isAdded {
+		statements = table.merge.ListReplacementStatements()
+	}
+	if err := p.runBulk(statements...); err != nil {
 		return err
 	}
 	if err := p.countKeys(table); err != nil || !table.isAdded || table.pendingKeyCount == 0 {
 		return err
 	}
-	return errOutdated // another session has inserted a row
+	return fmt.Errorf("%w: a key has a NULL", errRejected)
 }
 
 // prepareTakeover leaves the connection in a transaction, in which the invariant holds for the tables whose preinstalled it sets.
@@ -342,95 +365,4 @@ func (p *preinstallation) prepareTakeover(ctx context.Context, tables []*stagedT
 		_, err = p.conn.Exec(ctx, "SET lock_timeout = 0")
 	}
 	return err
-}
-
-// describePause returns the part of the Copy entry's work that grows with the size of a table, or "". It follows the last pass.
-func (r *Result) describePause() (table schema.TableName, reason string) {
-	for _, table := range r.tables {
-		switch preinstalled := r.preinstaller.findTable(table.staging.Name); {
-		case preinstalled == nil && table.fullMergeReason != "":
-			return table.source.Name, "it is written in full, because " + table.fullMergeReason
-		case preinstalled != nil && preinstalled.pendingKeyCount > 0:
-			return table.source.Name, fmt.Sprintf("%d of its rows differ", preinstalled.pendingKeyCount)
-		}
-	}
-	return table, ""
-}
-
-// IsPreinstalled reports whether the transaction of the Copy entry already has all staged rows of a table, which then receives the entry's changes itself.
-func (r *Result) IsPreinstalled(index int) bool { return r.tables[index].isPreinstalled() }
-
-// HasPreinstalledTable reports whether IsPreinstalled holds for any table.
-func (r *Result) HasPreinstalledTable() bool {
-	return slices.ContainsFunc(r.tables, (*stagedTable).isPreinstalled)
-}
-
-func (t *stagedTable) isPreinstalled() bool { return t.preinstalled != nil && t.preinstalled.isAdded }
-
-// KeyRecorder converts the changes that a Copy entry writes to one staging table into pending keys.
-type KeyRecorder struct {
-	// Table receives the results of ListKeys.
-	Table   *target.Table
-	table   *stagedTable
-	columns []int
-	values  []entry.Value
-}
-
-// NewKeyRecorder returns nil unless source is a descriptor of a table with pending keys.
-func (r *Result) NewKeyRecorder(source *schema.Table) *KeyRecorder {
-	index, copied := r.FindSource(source.Name)
-	if copied == nil || r.tables[index].preinstalled == nil || r.tables[index].isPreinstalled() {
-		return nil
-	}
-	table := r.tables[index]
-	recorder := &KeyRecorder{Table: table.preinstalled.pendingModel, table: table, values: make([]entry.Value, len(source.Columns))}
-	for _, column := range table.keyColumns {
-		recorder.columns = append(recorder.columns, source.FindColumn(copied.Columns[column].Name))
-	}
-	return recorder
-}
-
-// RecordTruncation makes every key pending.
-func (k *KeyRecorder) RecordTruncation() { k.table.needsFullMerge = true }
-
-// ListKeys returns the old and the new key of a change. If the change lacks one, every key becomes pending.
-func (k *KeyRecorder) ListKeys(row entry.Row) (keys []entry.Tuple, err error) {
-	for _, tuple := range [...]entry.Tuple{row.Old, row.New} {
-		if len(tuple) == 0 {
-			continue
-		}
-		if err = tuple.Split(k.values); err != nil {
-			return nil, err
-		}
-		var key entry.Tuple
-		for _, index := range k.columns {
-			if index < 0 || k.values[index].IsUnchanged() || k.values[index].IsNull() {
-				k.table.needsFullMerge = true
-				return nil, nil
-			}
-			key = append(key, k.values[index]...)
-		}
-		keys = append(keys, key)
-	}
-	return keys, nil
-}
-
-// formatKeyedInstallation returns the PL/pgSQL statements that merge the pending keys of a table. They run fullInstallation where that is faster or necessary.
-func (r *Result) formatKeyedInstallation(table *stagedTable, destination *target.Table, fullInstallation string) string {
-	preinstalled := table.preinstalled
-	merge := preinstalled.merge
-	merge.CopyGenerator = table.newGenerator(destination)
-	var body strings.Builder
-	if preinstalled.hasOwnRows {
-		body.WriteString(formatExecutions(destination, merge.ListOwnRowDeletions(table.needsFullMerge)))
-	}
-	isLarge := preinstalled.pendingKeyCount >= minLargeRowCount
-	if table.needsFullMerge || isLarge && preinstalled.pendingKeyCount*lookupCostFactor > preinstalled.stagedRowCount || !r.isMergeKeyed(table, destination) {
-		return body.String() + fullInstallation
-	}
-	// The first reduction keeps the merge from waiting for a prepared transaction that has locked an equal row.
-	fmt.Fprintf(&body, `%s IF EXISTS (TABLE %s) THEN BEGIN %s IF EXISTS (TABLE %[2]s) THEN RAISE unique_violation; END IF;
-		EXCEPTION WHEN unique_violation OR exclusion_violation THEN %[4]s END; END IF;`, formatExecutions(destination, merge.ListReductionStatements(false)), merge.Keys,
-		formatExecutions(destination, merge.ListKeyedMergeStatements(r.getMergeOptions(table, true))), fullInstallation)
-	return body.String()
 }

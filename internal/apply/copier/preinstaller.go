@@ -140,12 +140,19 @@ func (p *Preinstaller) waitForStep(ctx context.Context, logger *slog.Logger) err
 	return nil
 }
 
-// findTable returns nil unless the connection is open and has the staging table.
+// findTable returns nil unless the connection is usable and has the staging table. It is safe for concurrent use with invalidateTable.
 func (p *Preinstaller) findTable(stagingName string) *preinstalledTable {
-	if p.current == nil {
+	if p.current == nil || p.current.ctx.Err() != nil {
 		return nil
 	}
 	return p.current.tables[stagingName]
+}
+
+// invalidateTable precedes a change of a staging table other than a refresh.
+func (p *Preinstaller) invalidateTable(stagingName string) {
+	if p.findTable(stagingName) != nil {
+		p.current.cancel(errOutdated)
+	}
 }
 
 // Close rolls back the uncommitted rows, and ends the connection.

@@ -6,7 +6,6 @@ import (
 
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/protocol"
 )
 
 func TestRateExcludesRowsOfEarlierAttempts(t *testing.T) {

@@ -142,6 +142,7 @@ func (t *stagedTable) listColumnStatements(staging *store.Staging) []string {
 
 // alterStaging applies listColumnStatements.
 func (l *loader) alterStaging(ctx context.Context, table *stagedTable) error {
+	l.Preinstaller.invalidateTable(table.staging.Name)
 	statements := append([]string{"BEGIN"}, table.listColumnStatements(table.staging)...)
 	statements = append(statements, table.staging.SetDescriptor(table.plan.Descriptor), "COMMIT")
 	return l.workers.useWorker(ctx, func(w *worker) error { return w.runStatements(statements...) })

@@ -45,8 +45,8 @@ type stagedTable struct {
 	indexStatements []string
 	needsStatistics bool
 	restartCount    int // Restart.Count if this round has discarded its rows, and otherwise 0
-	// runsSubscriberCode is as in target.CopyGenerator.
-	runsSubscriberCode bool
+	// subscriberTable is destination also for an unmapped staging table, unless the subscriber's table cannot receive source so far.
+	subscriberTable *target.Table
 	// fullMergeReason tells why the last attempt to start a preinstallation has omitted the table.
 	fullMergeReason string
 	// preinstalled is not nil if the current Copy entry has taken over work on the table. needsFullMerge then reports that all its keys are pending.
@@ -264,7 +264,7 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	} else if err != nil {
 		return err
 	}
-	table.runsSubscriberCode = target.NewCopyGenerator(destination).RunsSubscriberCode()
+	table.subscriberTable = destination
 	// The applier's role writes a mapped staging table.
 	hasOwnerCode := destination.IsConfined()
 	if hasOwnerCode {

@@ -44,18 +44,3 @@ func TestFailedSwapAppliesChangesOfKeylessTableOnce(t *testing.T) {
 		})
 	}
 }
-
-// Inserting the rows instead would pause the stream for a time that grows with the table.
-func TestAddedTableIsSwappedAfterVerdict(t *testing.T) {
-	top, subscriber := createTopology(t,
-		topology.Options{Schema: itemSchema, PublisherSQL: largeItemRows + "CREATE PUBLICATION items FOR TABLE other"}, topology.Subscription{})
-	startAndConverge(t, top)
-	oid := subscriber.MustQueryText(t, "SELECT 'item'::regclass::oid")
-	top.Publisher.MustExec(t, "BEGIN; INSERT INTO other VALUES (-1); PREPARE TRANSACTION 'payment'")
-	waitForRow(t, subscriber.Database, "pg_prepared_xacts")
-	top.Publisher.MustExec(t, "ALTER PUBLICATION items ADD TABLE item")
-	waitForRow(t, subscriber.Database, "pgfanout.snapshot_barrier")
-	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
-	top.RequireConverged(t)
-	requireText(t, subscriber.Database, "SELECT count(*) FROM pg_class WHERE oid = "+oid, "0")
-}

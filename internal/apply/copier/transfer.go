@@ -76,9 +76,7 @@ func (t *tableTransfer) reuseRows(ctx context.Context) error {
 	}
 	scanIDs := table.listScanIDs()
 	if len(table.plan.Removals) > 0 {
-		if t.Preinstaller.findTable(table.staging.Name) != nil {
-			t.Preinstaller.current.cancel(errOutdated)
-		}
+		t.Preinstaller.invalidateTable(table.staging.Name)
 		changes, err := entry.ParseSchemaChange(table.plan.Removals)
 		if err != nil {
 			return err

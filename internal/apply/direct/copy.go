@@ -111,7 +111,7 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	if err = w.tables.PrefetchTables(ids); err != nil {
 		return err
 	}
-	w.logger.Info("copying tables", "table_count", len(ids), "lsn", w.header.EndLSN)
+	w.logger.Info("copying tables", "table_count", len(ids), "preinstalled_count", w.Staged.CountPreinstalledTables(), "lsn", w.header.EndLSN)
 	w.preparesToResend, err = w.sequencer.RollBackPreparesForCopy(start.Prepares)
 	if err != nil {
 		return err
@@ -172,7 +172,7 @@ func (w *partWriter) prepareInserts(writer *target.Writer, id store.ID, messages
 // startCopyChanges decides where the changes go that the staged rows lack. They go to the staging tables, so that a merge
 // never undoes a change that the stream has applied. A copy without a position has no such change, and installs the
 // rows first, which spares the staging tables an index, unless it swaps or only a staging table can complete the changes.
-// A table for which copier.Result.IsPreinstalled holds has no such change either.
+// A table for which copier.Result.IsAdded holds has no such change either.
 func (w *copyWriter) startCopyChanges() error {
 	if err := w.editor.PrepareCopyChanges(); err != nil {
 		return err
@@ -184,8 +184,8 @@ func (w *copyWriter) startCopyChanges() error {
 		var err error
 		if w.Settings.Generation == 0 {
 			err = w.installTables(w.Staged.HasAddedValues)
-		} else if w.Staged.HasPreinstalledTable() {
-			err = w.installTables(func(index int) bool { return !w.Staged.IsPreinstalled(index) })
+		} else if w.Staged.HasAddedTable() {
+			err = w.installTables(func(index int) bool { return !w.Staged.IsAdded(index) })
 		}
 		if err != nil {
 			return err

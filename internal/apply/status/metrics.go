@@ -68,5 +68,10 @@ func NewCollector(p *Tracker) prometheus.Collector {
 		send("verdict_flush_ratio", "Recent share of time in which a backlog waited for the flush of a verdict.", prometheus.GaugeValue, report.VerdictFlushShare)
 		send("saved_rows", "Rows in the subscriber's table pgfanout.saved_rows.", prometheus.GaugeValue, float64(report.SavedRowCount))
 		send("copied_rows", "Rows written by the running copy.", prometheus.GaugeValue, float64(report.CopiedRowCount))
+		var isPaused float64
+		if report.CopyPause != "" {
+			isPaused = 1
+		}
+		send("copy_pause", "1 while a copy keeps the other tables from streaming, and otherwise 0.", prometheus.GaugeValue, isPaused)
 	})
 }

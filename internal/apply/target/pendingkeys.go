@@ -2,6 +2,7 @@ package target
 
 import (
 	"fmt"
+	"slices"
 
 	"pgfanout/internal/base/pg"
 )
@@ -12,7 +13,7 @@ import (
 // The statements call the table t, the staged rows s, and the pending keys k.
 type KeyedMerge struct {
 	CopyGenerator
-	Rows string // the staging table, which has the types of the table
+	Rows string // the staging table, or the result of GetConversionSQL
 	Keys string // a table from GetKeyTableSQL for Key
 }
 
@@ -21,6 +22,9 @@ const useLookupsSQL = "SET LOCAL enable_nestloop = on; SET LOCAL enable_hashjoin
 
 // isOwnRowSQL is the condition that the current transaction has written the row t, outside a subtransaction.
 const isOwnRowSQL = "t.xmin OPERATOR(pg_catalog.=) pg_catalog.pg_current_xact_id()::pg_catalog.xid"
+
+// defaultCollationSQL is a value of Column.collation.
+const defaultCollationSQL = ` COLLATE pg_catalog."default"`
 
 // RunsSubscriberCode reports whether a write of the table can run a trigger, or a default that reads or writes any table.
 func (t CopyGenerator) RunsSubscriberCode() bool { return t.HasTriggers() || t.QueryKinds != 0 }
@@ -113,6 +117,26 @@ func (m KeyedMerge) ListReductionStatements(insertsRows bool) []string {
 			return []string{s.buildReduction()}
 		}
 		return []string{s.buildOwnRowDeletion(), s.buildInsertion(s.formatPendingCondition("s")), s.buildReduction()}
+	})
+}
+
+// ListReplacementStatements is for a table whose rows the current transaction has all inserted. It replaces those of the pending keys,
+// and removes these keys. It fails with a unique violation if another transaction has inserted one.
+func (m KeyedMerge) ListReplacementStatements() []string {
+	return m.formatScript(MergeOptions{}, func(s keyedStatements) []string {
+		return []string{
+			s.buildOwnRowDeletion(), s.confineLookups(s.getInsertPrefix() + " SELECT * FROM " + s.source + " WHERE " + s.formatPendingCondition("s")),
+			s.ConfineStatement("DELETE FROM "+s.keys+" k WHERE pg_catalog.num_nulls("+s.formatColumns(s.Key, "k.%[1]s", ", ")+") = 0", false),
+		}
+	})
+}
+
+// HasUnmappedKey reports whether a table from GetUnmappedStagingSQL has the types and collations of Key, so that its index finds a converted row.
+func (t CopyGenerator) HasUnmappedKey() bool {
+	return !slices.ContainsFunc(t.Key, func(index int) bool {
+		column, sourceType := &t.Columns[index], t.Source.Columns[index].Type.GetBaseType()
+		return sourceType.OID != column.columnType.OID || sourceType.OID >= pg.FirstNormalOID || isStagedAsText(sourceType) ||
+			column.collation != "" && column.collation != defaultCollationSQL
 	})
 }
 

@@ -27,7 +27,7 @@ const (
 
 // isReloadCheaper reports whether reading all rows costs less than the refresh of keyCount keys.
 func (t *copiedTable) isReloadCheaper(keyCount int64) bool {
-	return keyCount >= minReloadKeyCount && keyCount*refreshCostFactor > t.estimatedRowCount
+	return !t.isPreinstalled && keyCount >= minReloadKeyCount && keyCount*refreshCostFactor > t.estimatedRowCount
 }
 
 // keyExtractor selects the key columns of a table's tuples.

@@ -24,6 +24,8 @@ type snapshotComparison struct {
 	// incomplete has the tables of which neither the snapshot nor the log has all commits.
 	incomplete map[pg.OID]bool
 	added      addedValues
+	// firstNeededLSN is the highest LSN from which the same comparison can be read. See protocol.LogSummary.
+	firstNeededLSN pg.LSN
 }
 
 type tableWrites struct {
@@ -45,9 +47,9 @@ type targetHistory struct {
 	original *publication.Table
 }
 
-// compareSnapshot reads the log from the snapshot's oldest active LSN up to endLSN.
+// compareSnapshot reads the log from the snapshot's start LSN up to endLSN.
 func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN) (*snapshotComparison, error) {
-	source, err := openCursor(ctx, p.getLogSource(), snapshot.OldestActiveLSN)
+	source, err := openCursor(ctx, p.getLogSource(), snapshot.GetStartLSN())
 	if err != nil {
 		return nil, err
 	}
@@ -55,11 +57,12 @@ func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.Co
 	filter := publication.NewFilter(p.Publications, p.viewState(source.reader.GetState()), nil)
 	comparison := &snapshotComparison{
 		snapshot: snapshot, targets: map[schema.TableName]targetHistory{}, written: map[pg.OID]*tableWrites{}, incomplete: map[pg.OID]bool{}, added: addedValues{},
+		firstNeededLSN: snapshot.GetStartLSN(),
 	}
 	oids := map[schema.TableID]pg.OID{}
 	descriptors := map[schema.TableID]*schema.Table{} // since the last Schema message
 	var header entry.Header
-	var isMissing, lacksCommit bool
+	var isMissing, lacksCommit, isNeeded bool
 	var lastID schema.TableID
 	var lastWrites *tableWrites
 	var changes []publication.TargetChange // of the open entry
@@ -68,8 +71,12 @@ func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.Co
 		if err = loads.observeMessage(message, header.XID, oids); err != nil {
 			return err
 		}
+		isNeeded = isNeeded || isMissing && header.Kind == entry.Prepare && !isPlainPrepareMessage(message)
 		switch message.GetKind() {
 		case entry.MessageEnd:
+			if isNeeded = isNeeded || lacksCommit || len(comparison.incomplete) > 0; !isNeeded {
+				comparison.firstNeededLSN = header.EndLSN
+			}
 			for index := 0; lacksCommit && index < len(changes); index++ {
 				if load := loads[header.XID]; isMissing && load != nil && changes[index].Target != nil && !load.isReplayable(changes[index].Target) {
 					changes[index] = publication.TargetChange{Name: changes[index].Name, IsHiddenFromSnapshots: changes[index].Kind != publication.PartitionsRemoved}
@@ -103,6 +110,15 @@ func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.Co
 				comparison.incomplete[omitted.Table] = true
 			}
 			return err
+		case entry.MessageChangedTables:
+			if !isMissing || header.PrepareLSN >= snapshot.GetStartLSN() {
+				return nil
+			}
+			tables, err := entry.ParseChangedTables(message)
+			for _, oid := range tables {
+				comparison.markWritten(oid)
+			}
+			return err
 		case entry.MessageFailure:
 			failed, err := entry.ParseFailure(message)
 			comparison.markWritten(failed.Table)
@@ -124,6 +140,18 @@ func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.Co
 		return nil
 	}
 	return comparison, source.readUntil(ctx, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, observeMessage) })
+}
+
+// isPlainPrepareMessage reports whether the ChangedTables message of a verdict tells compareSnapshot all about a message of its Prepare entry.
+func isPlainPrepareMessage(message entry.Message) bool {
+	switch message.GetKind() {
+	case entry.MessageBegin, entry.MessageEnd, entry.MessageTable, entry.MessageInsert, entry.MessageDelete:
+		return true
+	case entry.MessageUpdate:
+		return !mayEnterWithoutValue(message)
+	default:
+		return false
+	}
 }
 
 func (c *snapshotComparison) markWritten(table pg.OID) *tableWrites {

@@ -67,7 +67,7 @@ func (w *switchWriter) writeSwitch(ctx context.Context) error {
 			return err
 		}
 	}
-	return w.sendCopyEntry(ctx, selected, latest.OldestActiveLSN, end)
+	return w.sendCopyEntry(ctx, selected, latest, end)
 }
 
 func (w *switchWriter) readPresentPosition(ctx context.Context) (present pg.Position, history protocol.History, err error) {
@@ -90,7 +90,7 @@ func (w *switchWriter) readPresentPosition(ctx context.Context) (present pg.Posi
 
 // sendCopyEntry sends, in one entry: CopyStart, the entries that a held stream has skipped, CopyChanges,
 // the changes that the staged rows lack, the key changes that a held stream has skipped, and CopyInstall.
-func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, oldestActiveLSN pg.LSN, end pg.Position) error {
+func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, latest *protocol.CopySnapshot, end pg.Position) error {
 	anchor, err := w.Log.FindAnchor(ctx, end)
 	if err == nil && anchor.XID == entry.AnnouncementXID {
 		anchor, err = w.Log.FindAnchor(ctx, pg.Position{Timeline: anchor.Timeline, LSN: anchor.LSN - 1})
@@ -98,7 +98,7 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 	if err != nil {
 		return err
 	}
-	prepares, err := w.listUnresolvedPrepares(ctx, selected, oldestActiveLSN, end.LSN)
+	prepares, err := w.listUnresolvedPrepares(ctx, selected, latest, end.LSN)
 	if err != nil {
 		return w.classifyCopyError(err)
 	}
@@ -193,81 +193,27 @@ func newSourceFilter(selected *selection) *publication.Filter {
 }
 
 // listUnresolvedPrepares returns the Prepare entries that have no verdict at endLSN.
-func (w *switchWriter) listUnresolvedPrepares(ctx context.Context, selected *selection, oldestActiveLSN, endLSN pg.LSN) ([]entry.UnresolvedPrepare, error) {
-	isOverlapping := map[pg.LSN]bool{} // has a key for each unresolved Prepare entry
-	// A crash of the publisher can hide a prepared transaction from the oldest active LSN, and a later one restore it.
-	if unresolved := w.Log.GetUnresolved(); unresolved != nil && unresolved.EndLSN >= oldestActiveLSN {
-		for _, prepare := range unresolved.ListSorted() {
-			if prepare.LSN < oldestActiveLSN {
-				isOverlapping[prepare.LSN] = true
-			}
-		}
-	}
-	markOverlapping := newSelector(func(header *entry.Header) bool {
-		if _, isUnresolved := isOverlapping[header.LSN]; isUnresolved {
-			isOverlapping[header.LSN] = true
-		}
-		return false
-	}, func([]byte) error { return nil })
-	trackPrepares := newSelector(func(header *entry.Header) bool {
-		switch header.Kind {
-		case entry.Prepare:
-			isOverlapping[header.LSN] = false
-			return w.IsTwoPhase
-		case entry.CommitPrepared, entry.RollbackPrepared:
-			delete(isOverlapping, header.PrepareLSN)
-		default:
-		}
-		return false
-	}, newFilterHandler(newSourceFilter(selected), markOverlapping))
-	redefinitionLSN, err := w.findLastRedefinition(ctx, selected, oldestActiveLSN, endLSN, trackPrepares)
+func (w *switchWriter) listUnresolvedPrepares(ctx context.Context, selected *selection, snapshot *protocol.CopySnapshot, endLSN pg.LSN) ([]entry.UnresolvedPrepare, error) {
+	summary, err := w.summarizeLog(ctx, snapshot, selected, endLSN)
 	if err != nil {
 		return nil, err
 	}
 	hasSliceChanged := slices.ContainsFunc(w.PendingCopies, func(pending entry.PendingCopy) bool { return pending.LSN != 0 }) ||
 		len(selected.excluded) != len(w.PendingCopies)
 	var prepares []entry.UnresolvedPrepare
-	for _, lsn := range slices.Sorted(maps.Keys(isOverlapping)) {
+	for _, unresolved := range summary.Prepares {
+		lsn := unresolved.LSN
 		isUnsent := w.IsPaused() && (lsn >= w.Position || slices.Contains(w.PreparesToResend, lsn)) && !slices.Contains(w.SkippedLSNs, lsn)
 		prepare := entry.UnresolvedPrepare{LSN: lsn}
 		switch {
-		case isUnsent, isOverlapping[lsn] && (hasSliceChanged || lsn < redefinitionLSN):
+		case isUnsent, unresolved.IsOverlapping && (hasSliceChanged || lsn < summary.RedefinitionLSN):
 			prepare.Effect = entry.PrepareChanged
-		case isOverlapping[lsn]:
+		case unresolved.IsOverlapping:
 			prepare.Effect = entry.PrepareOverlapping
 		}
 		prepares = append(prepares, prepare)
 	}
 	return prepares, nil
-}
-
-// findLastRedefinition passes a range of the log to next, and returns the LSN of its last entry that changes a selected target, or 0.
-func (w *switchWriter) findLastRedefinition(ctx context.Context, selected *selection, startLSN, endLSN pg.LSN, next messageHandler) (lsn pg.LSN, err error) {
-	source, err := openCursor(ctx, w.getLogSource(), startLSN)
-	if err != nil {
-		return 0, err
-	}
-	defer source.close()
-	filter := publication.NewFilter(w.Publications, w.viewState(source.reader.GetState()), nil)
-	isRedefinition := func(change publication.TargetChange) bool {
-		return change.Kind != publication.PartitionsAdded && selected.excluded[change.Name]
-	}
-	var header entry.Header
-	err = source.readUntil(ctx, endLSN, newMessageFilter(func(message entry.Message) (bool, error) {
-		switch message.GetKind() {
-		case entry.MessageBegin:
-			return true, entry.ParseBegin(message, &header)
-		case entry.MessageSchema:
-			changes, err := filter.ListTargetChanges(message)
-			if slices.ContainsFunc(changes, isRedefinition) {
-				lsn = header.LSN
-			}
-			return true, err
-		default:
-			return true, nil
-		}
-	}, next))
-	return lsn, err
 }
 
 // attachEarlyPrepares sets the Messages of the prepared transactions that only insert into copied tables.

@@ -25,7 +25,7 @@ func TestSnapshotBelowTheFloorLosesNoSlot(t *testing.T) {
 
 func TestCopyListsPrepareBelowTheOldestActiveLSN(t *testing.T) {
 	writer := switchWriter{newCopyPlanner(&Options{Log: createLog(t), Publications: []string{"items"}, IsTwoPhase: true})}
-	prepares, err := writer.listUnresolvedPrepares(t.Context(), &selection{state: itemState}, 180, 180)
+	prepares, err := writer.listUnresolvedPrepares(t.Context(), &selection{state: itemState}, &protocol.CopySnapshot{OldestActiveLSN: 180}, 180)
 	if err != nil || len(prepares) != 1 || prepares[0].LSN != 130 {
 		t.Errorf("expected the Prepare entry at 130, actual %v, error %v", prepares, err)
 	}

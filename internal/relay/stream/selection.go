@@ -225,5 +225,5 @@ func (p *copyPlanner) filterMissingChanges(ctx context.Context, snapshot *protoc
 	}, newFilterHandler(filter, newUnwrapper(next)))
 	selectMissing := newSelector(func(header *entry.Header) bool { return lacksEntry(snapshot, header) },
 		newResolver(ctx, p.getLogSource(), changes))
-	return readRange(ctx, p.getLogSource(), snapshot.OldestActiveLSN, endLSN, selectMissing)
+	return readRange(ctx, p.getLogSource(), snapshot.GetStartLSN(), endLSN, selectMissing)
 }

@@ -172,7 +172,13 @@ func (s *Snapshot) planTables(ctx context.Context) error {
 		return err
 	}
 	s.state = selected.state
+	if err = p.inheritSummary(ctx, &s.Plan.Snapshot, selected); err != nil {
+		return p.classifyCopyError(err)
+	}
 	comparison, err := p.compareSnapshot(ctx, &s.Plan.Snapshot, end.LSN)
+	if err == nil {
+		err = p.advanceSummary(ctx, &s.Plan.Snapshot, selected, comparison)
+	}
 	if err != nil {
 		return p.classifyCopyError(err)
 	}
@@ -215,7 +221,7 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 	if staged != nil {
 		staged.describeReuse(&plan, target)
 		if plan.DiscardReason == "" {
-			table.staged = staged.comparison
+			table.staged, table.isPreinstalled = staged.comparison, staged.IsPreinstalled
 		}
 	}
 	if !current.isUnchanged(target, 0, endLSN, 0) {

@@ -21,6 +21,7 @@ type copiedTable struct {
 	scans             []tableScan
 	estimatedRowCount int64
 	staged            *snapshotComparison // nil unless the subscriber has staged rows that it can keep
+	isPreinstalled    bool                // see protocol.StagedTable
 }
 
 type tableScan struct {
