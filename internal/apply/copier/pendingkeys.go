@@ -155,9 +155,13 @@ func (l *loader) startPreinstallation(ctx context.Context, result *Result) (hasS
 		if table.fullMergeReason != "" {
 			continue
 		}
-		if planned, err := l.planPreinstallation(ctx, result, table); err != nil {
-			return false, table.wrapError(err)
-		} else if planned != nil {
+		switch planned, err := l.planPreinstallation(ctx, result, table); {
+		case err != nil && l.IsRejection(err): // the Copy entry reports the cause, if that affects it too
+			table.fullMergeReason = errRejected.Error()
+			l.Logger.Warn("the copy cannot write a table while the stream continues", "table", table.source.Name, "cause", err)
+		case err != nil:
+			return false, err
+		case planned != nil:
 			tables[table.staging.Name] = planned
 		}
 	}
@@ -167,7 +171,10 @@ func (l *loader) startPreinstallation(ctx context.Context, result *Result) (hasS
 	if err = l.waitForStream(ctx, result); err == nil {
 		err = l.Preinstaller.open(ctx, l.Subscriber, tables)
 	}
-	if err != nil {
+	if sqlconn.HasErrorCode(err, sqlconn.CodeTooManyConnections) {
+		l.Preinstaller.failureCount++
+		return true, nil
+	} else if err != nil {
 		return false, err
 	}
 	progress := l.Progress
