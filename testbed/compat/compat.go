@@ -65,6 +65,8 @@ type Statistics struct {
 	PgoutputFailureCount atomic.Int64
 	// CopyCount counts the copies, and ResyncCount the documented stops that needed `resync --table`.
 	CopyCount, ResyncCount atomic.Int64
+	// PreinstalledCount counts the copies that were compared or inserted beside the stream.
+	PreinstalledCount atomic.Int64
 	// CollisionCount counts the stops at a local object that has the name of a published table.
 	CollisionCount atomic.Int64
 	// RepairCount counts the stops at a schema change that their remedy has ended.
@@ -76,10 +78,10 @@ type Statistics struct {
 func (s *Statistics) String() string {
 	return fmt.Sprintf("%d cases, %d statements (%d failed on the publisher), %d transactions with %d changes equal to pgoutput "+
 		"(which failed in %d rounds), %d served messages equal to a real slot's (%d transactions exempt), "+
-		"%d copies, %d resyncs, %d name collisions, %d repairs, %d rollbacks of prepared transactions",
+		"%d copies (%d beside the stream), %d resyncs, %d name collisions, %d repairs, %d rollbacks of prepared transactions",
 		s.CaseCount.Load(), s.StatementCount.Load(), s.FailedStatementCount.Load(), s.TransactionCount.Load(), s.ChangeCount.Load(),
 		s.PgoutputFailureCount.Load(), s.ServedMessageCount.Load(), s.ExemptTransactionCount.Load(),
-		s.CopyCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RepairCount.Load(), s.RollbackCount.Load())
+		s.CopyCount.Load(), s.PreinstalledCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RepairCount.Load(), s.RollbackCount.Load())
 }
 
 // listCaseIndexes returns the cases of each round.
@@ -95,6 +97,7 @@ func (o *Options) listCaseIndexes() (indexes []int) {
 func (s *Statistics) countCopies(subscribers ...*topology.Subscriber) {
 	for _, subscriber := range subscribers {
 		s.CopyCount.Add(int64(strings.Count(subscriber.Applier.ReadLog(), "copying tables")))
+		s.PreinstalledCount.Add(int64(strings.Count(subscriber.Applier.ReadLog(), "continuing a copy that was compared or inserted")))
 	}
 }
 

@@ -112,6 +112,9 @@ func (r *copyRound) runCase(ctx context.Context, index int) {
 		r.executeSQL(ctx, r.subscriber.Database, checkNotesSQL)
 		r.hasSuccessor, r.hasResync = false, false
 	}
+	for range besideStepCount {
+		r.copyBesideStream(ctx)
+	}
 }
 
 // createTables can give the subscriber a narrower key than the publisher's, which the rows of several regions may violate.

@@ -27,6 +27,8 @@ var (
 var effectsByLogText = map[string]string{
 	"continuing a transaction that was written ahead": "transaction was written ahead of its commit",
 	"rolling back prepared transactions":              "prepared transactions were rolled back for DDL or a copy",
+	"continuing a copy that was compared or inserted": "copy took over the work that ran beside the stream",
+	"early insertion of the copied rows is undone":    "work of a copy beside the stream was undone",
 }
 
 const activitySQL = `SELECT coalesce(string_agg(concat_ws(' | ', pid, application_name, state, wait_event, backend_xid,

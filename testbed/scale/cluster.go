@@ -45,6 +45,9 @@ func (r *runner) withCluster(ctx context.Context, options topology.Options, open
 	options.RelayKeys = r.RelayKeys
 	options.PublisherOptions = newServerOptions(200 + openCount)
 	options.SubscriberOptions = newServerOptions(200)
+	for _, server := range []pgserver.Options{options.PublisherOptions, options.SubscriberOptions} {
+		server.Settings["max_prepared_transactions"] = strconv.Itoa(200 + r.OpenCount)
+	}
 	for index := range options.Subscriptions {
 		options.Subscriptions[index].Keys = r.SubscriptionKeys
 	}

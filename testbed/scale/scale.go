@@ -64,6 +64,8 @@ var Scenarios = []Scenario{
 	{"beside", "small commits beside one large transaction, and the same with built-in replication", 768 << 20, (*runner).runBeside},
 	{"subscriptions", "protocol clients pause at different positions and schema versions", 256 << 20, (*runner).runSubscriptions},
 	{"copy", "an added table is copied under load while each process and server is killed", 20 << 30, (*runner).runCopy},
+	{"copy-added", "the lag of another table while a table is added, and then copied by resync --table", 2_000_000_000, (*runner).runAddedCopy},
+	{"copy-widened", "the lag of another table while a row filter is widened", 2_000_000_000, (*runner).runWidenedCopy},
 }
 
 type runner struct {

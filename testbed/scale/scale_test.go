@@ -28,6 +28,8 @@ func TestScenariosAtSmallSizes(t *testing.T) {
 		{"beside", 12 << 20, "longest wait of a small commit, built-in"},
 		{"subscriptions", 4 << 20, "rows received"},
 		{"copy", 32 << 20, "interrupted copy"},
+		{"copy-added", 2 << 20, "resync --table, longest lag of another table"},
+		{"copy-widened", 2 << 20, "widened filter, longest lag of another table"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

@@ -35,16 +35,6 @@ func (r *Result) HasAddedTable() bool {
 
 func (t *stagedTable) isAdded() bool { return t.preinstalled != nil && t.preinstalled.isAdded }
 
-// CountPreinstalledTables returns the number of tables whose work the current Copy entry has taken over.
-func (r *Result) CountPreinstalledTables() (count int) {
-	for _, table := range r.tables {
-		if table.preinstalled != nil {
-			count++
-		}
-	}
-	return count
-}
-
 // KeyRecorder converts the changes that a Copy entry writes to one staging table into pending keys.
 type KeyRecorder struct {
 	// Table receives the results of ListKeys.

@@ -88,7 +88,7 @@ func TestCopyBesideStreamShowsAllRowsOrNone(t *testing.T) {
 			top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
 			top.RequireConverged(t)
 			stopReader()
-			requireLog(t, subscriber, "preinstalled_count=1", true)
+			requireLog(t, subscriber, "continuing a copy that was compared", true)
 			requireLog(t, subscriber, "is undone", false)
 			requireText(t, subscriber.Database, "SELECT count(*) FROM pgfanout.saved_rows", "0")
 			waitForRow(t, subscriber.Database, "pg_class WHERE relname ~ '^copy_[0-9]' HAVING count(*) = 0")

@@ -111,7 +111,7 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	if err = w.tables.PrefetchTables(ids); err != nil {
 		return err
 	}
-	w.logger.Info("copying tables", "table_count", len(ids), "preinstalled_count", w.Staged.CountPreinstalledTables(), "lsn", w.header.EndLSN)
+	w.logger.Info("copying tables", "table_count", len(ids), "lsn", w.header.EndLSN)
 	w.preparesToResend, err = w.sequencer.RollBackPreparesForCopy(start.Prepares)
 	if err != nil {
 		return err
@@ -302,6 +302,7 @@ func (w *copyWriter) takePreinstalledWriter(attach func(*pgx.Conn) (*target.Writ
 	} else if conn == nil {
 		return nil, err
 	}
+	w.logger.Info("continuing a copy that was compared or inserted beside the stream")
 	return attach(conn)
 }
 

@@ -1,0 +1,53 @@
+package compat
+
+import (
+	"context"
+)
+
+const besideStepCount = 2
+
+// copyBesideStream causes a copy that does not pause the stream, and then changes rows, prepares a transaction, runs DDL and
+// kills daemons while that copy may be running. The notes of the rows that stay must survive.
+func (r *copyRound) copyBesideStream(ctx context.Context) {
+	subscriber := r.subscriber.Database
+	r.executeSQL(ctx, subscriber, "UPDATE $name SET note = token; DROP TABLE IF EXISTS noted; CREATE TABLE noted AS SELECT token FROM $name")
+	switch {
+	case drawPercent(r.random, 30):
+		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name DROP TABLE $name")
+		r.runStep("-- wait for the removal", func() error { return r.top.WaitUntilApplied(ctx) })
+		r.executeSQL(ctx, subscriber, "TRUNCATE $name, noted")
+		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name ADD TABLE $name "+r.filter)
+	case r.filter != "" && drawPercent(r.random, 50):
+		r.filter = ""
+		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name SET TABLE $name")
+	default:
+		// A later change of a deleted row is a conflict, which pauses the copy.
+		r.executeSQL(ctx, subscriber, chooseItem(r.random, "UPDATE $name SET amount = -1 WHERE token % 7 = 0",
+			"WITH deleted AS (DELETE FROM $name WHERE token % 2 = 0 RETURNING token) DELETE FROM noted WHERE token IN (TABLE deleted)"))
+		r.runStep("-- resync --table", func() error { return r.requestResync(ctx, "--table", r.replacer.Replace("public.$name")) })
+	}
+	isPrepared := drawPercent(r.random, 50)
+	if isPrepared {
+		r.executeSQL(ctx, r.top.Publisher, "BEGIN; INSERT INTO $name VALUES (1, nextval('unused_id'), 101 * nextval('unused_id') + 1e8); PREPARE TRANSACTION 'beside'")
+	}
+	for range 1 + r.random.IntN(8) {
+		r.changeRows(ctx)
+		switch r.random.IntN(16) {
+		case 0:
+			r.runStep("-- kill the applier", func() error { r.subscriber.Applier.Kill(); return r.subscriber.Applier.Start() })
+		case 1:
+			r.runStep("-- kill the relay", func() error { r.top.Relays[0].Kill(); return r.top.Relays[0].Start() })
+		case 2:
+			r.executeSQL(ctx, r.top.Publisher, "CREATE TABLE $name_unpublished (); DROP TABLE $name_unpublished")
+		case 3:
+			if !isPrepared {
+				r.executeSQL(ctx, r.top.Publisher, "ALTER TABLE $name ADD transient int; ALTER TABLE $name DROP transient")
+			}
+		}
+	}
+	if isPrepared {
+		r.executeSQL(ctx, r.top.Publisher, chooseItem(r.random, "COMMIT", "ROLLBACK")+" PREPARED 'beside'")
+	}
+	r.runStep("-- comparison", func() error { return r.compareSubscriber(ctx, false) })
+	r.executeSQL(ctx, subscriber, checkNotesSQL)
+}

@@ -1,0 +1,164 @@
+package scale
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"pgfanout/internal/base/task"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/probe"
+	"pgfanout/testbed/topology"
+)
+
+const (
+	// maxCopyPauseSeconds limits the lag of another table during a copy.
+	maxCopyPauseSeconds = 2
+	orderRowSize        = 100
+	// One of overlapDivisor transactions in doubt inserts into the copied table.
+	overlapDivisor = 25
+	// orderUpdateRate is in transactions a second, and orderWriterCount connections share it.
+	orderUpdateRate  = 3000
+	orderWriterCount = 8
+
+	orderSchema = `CREATE TABLE orders (id bigint PRIMARY KEY, customer_id int, amount int, note text); CREATE TABLE payment (id int PRIMARY KEY);
+		CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; ALTER TABLE orders OWNER TO app;`
+	subscriberOrderSQL = `CREATE INDEX ON orders (customer_id); ALTER TABLE orders ADD received_at timestamptz DEFAULT now();
+		CREATE VIEW open_orders AS TABLE orders; CREATE TABLE remark (order_id bigint REFERENCES orders);`
+)
+
+// copyCause starts a copy of the table orders.
+type copyCause struct {
+	name  string
+	start func(context.Context, *cluster) error
+}
+
+func newPublicationChange(name, sql string) copyCause {
+	return copyCause{name, func(ctx context.Context, c *cluster) error { return c.Publisher.Exec(ctx, sql) }}
+}
+
+func (r *runner) runAddedCopy(ctx context.Context) error {
+	return r.measureCopyPauses(ctx, "payment", newPublicationChange("added table", "ALTER PUBLICATION orders ADD TABLE orders"),
+		copyCause{"resync --table", func(ctx context.Context, c *cluster) error {
+			result, err := c.RunCommand(ctx, "resync", "copy", "--table", "public.orders")
+			if err == nil && result.ExitCode != 0 {
+				err = fmt.Errorf("resync: exit code %d: %s", result.ExitCode, result.Stderr)
+			}
+			return err
+		}})
+}
+
+func (r *runner) runWidenedCopy(ctx context.Context) error {
+	return r.measureCopyPauses(ctx, "payment, orders WHERE (id <= 1000)", newPublicationChange("widened filter", "ALTER PUBLICATION orders SET TABLE payment, orders"))
+}
+
+// measureCopyPauses runs the copies under load, on a subscriber with a standby, while OpenCount transactions stay in doubt.
+func (r *runner) measureCopyPauses(ctx context.Context, publishedTables string, causes ...copyCause) error {
+	options := topology.Options{
+		Schema: orderSchema, PublisherSQL: "CREATE PUBLICATION orders FOR TABLE " + publishedTables,
+		Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"orders"}}},
+	}
+	rowCount := int64(r.Size) / orderRowSize
+	return r.withCluster(ctx, options, 0, func(c *cluster) error {
+		if err := c.Subscribers[0].Exec(ctx, subscriberOrderSQL); err != nil {
+			return err
+		}
+		standby, err := c.Subscribers[0].Server.StartStandby(ctx, "standby", pgserver.Options{})
+		if err != nil {
+			return err
+		}
+		defer func() { _ = standby.Close() }() // only its files can remain
+		if err = c.fillOrders(ctx, rowCount); err != nil {
+			return err
+		}
+		loadCtx, stopLoad := context.WithCancel(ctx)
+		var writers errgroup.Group
+		limiter := rate.NewLimiter(orderUpdateRate, orderWriterCount)
+		for range orderWriterCount {
+			writers.Go(func() error { return c.updateOrders(loadCtx, limiter, rowCount) })
+		}
+		for index := 0; err == nil && index < len(causes); index++ {
+			err = c.recordCopyPause(ctx, causes[index])
+		}
+		stopLoad()
+		if err = errors.Join(err, writers.Wait()); err != nil {
+			return err
+		}
+		c.recordPeakMemory()
+		return c.compareContents(ctx)
+	})
+}
+
+func (c *cluster) fillOrders(ctx context.Context, rowCount int64) error {
+	c.logf("inserting %d rows", rowCount)
+	var inserts errgroup.Group
+	for index := range int64(workerCount) {
+		inserts.Go(func() error {
+			return c.Publisher.Exec(ctx, fmt.Sprintf("INSERT INTO orders SELECT id, hashint8(id) & 1048575, 0, md5(id::text) FROM (SELECT generate_series(%d::bigint, %d)) series(id)",
+				rowCount*index/workerCount+1, rowCount*(index+1)/workerCount))
+		})
+	}
+	if err := inserts.Wait(); err != nil {
+		return err
+	}
+	conn, err := c.Publisher.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }() // nothing is uncommitted
+	_, err = conn.Exec(ctx, "VACUUM ANALYZE orders")
+	for index := 0; err == nil && index < c.OpenCount; index++ {
+		_, err = conn.Exec(ctx, fmt.Sprintf("BEGIN; INSERT INTO payment VALUES (%d); INSERT INTO orders SELECT -%[1]d WHERE %t; PREPARE TRANSACTION 'payment %[1]d'", index, index%overlapDivisor == 0))
+	}
+	if err != nil {
+		return err
+	}
+	return c.waitUntilCurrent(ctx, c.Subscribers[0])
+}
+
+// updateOrders returns nil when ctx ends.
+func (c *cluster) updateOrders(ctx context.Context, limiter *rate.Limiter, rowCount int64) error {
+	conn, err := c.Publisher.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }() // nothing is uncommitted
+	for err == nil && limiter.Wait(ctx) == nil {
+		_, err = conn.Exec(context.WithoutCancel(ctx), "UPDATE orders SET amount = amount + 1 WHERE id = $1", 1+rand.Int64N(rowCount))
+	}
+	return err
+}
+
+func (c *cluster) recordCopyPause(ctx context.Context, cause copyCause) error {
+	dsn := c.Subscribers[0].GetDSN()
+	const countSQL = "SELECT count(*) FROM pgfanout.copies"
+	earlierCount, err := topology.QueryValue[int](ctx, dsn, countSQL)
+	if err != nil {
+		return err
+	}
+	meter, err := probe.StartMeter(ctx, c.Publisher.GetDSN(), []string{dsn})
+	if err != nil {
+		return err
+	}
+	defer meter.Close()
+	startTime := time.Now()
+	err = cause.start(ctx, c)
+	for count := earlierCount; err == nil && count == earlierCount; {
+		if err = task.Sleep(ctx, copyPollInterval); err == nil {
+			count, err = topology.QueryValue[int](ctx, dsn, countSQL)
+		}
+	}
+	c.report.addValue(cause.name+", duration", "s", time.Since(startTime).Seconds(), 0)
+	if err = errors.Join(err, c.WaitUntilApplied(ctx)); err != nil {
+		return err
+	}
+	samples, err := meter.Finish()
+	c.logf("%s: %s", cause.name, time.Since(startTime).Round(time.Second))
+	c.report.addValue(cause.name+", longest lag of another table", "s", samples.GetPercentile(100)/1000, maxCopyPauseSeconds)
+	return err
+}
