@@ -1,10 +1,12 @@
 package scale
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +27,9 @@ const (
 	// orderUpdateRate is in transactions a second, and orderWriterCount connections share it.
 	orderUpdateRate  = 3000
 	orderWriterCount = 8
+
+	// logTimeFormat is as in the applier's log.
+	logTimeFormat = "15:04:05.000"
 
 	orderSchema = `CREATE TABLE orders (id bigint PRIMARY KEY, customer_id int, amount int, note text); CREATE TABLE payment (id int PRIMARY KEY);
 		CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; ALTER TABLE orders OWNER TO app;`
@@ -158,7 +163,11 @@ func (c *cluster) recordCopyPause(ctx context.Context, cause copyCause) error {
 		return err
 	}
 	samples, err := meter.Finish()
-	c.logf("%s: %s", cause.name, time.Since(startTime).Round(time.Second))
-	c.report.addValue(cause.name+", longest lag of another table", "s", samples.GetPercentile(100)/1000, maxCopyPauseSeconds)
-	return err
+	if err != nil {
+		return err
+	}
+	longest := slices.MaxFunc(samples[0], func(left, right probe.Sample) int { return cmp.Compare(left.Lag, right.Lag) })
+	c.logf("%s: the longest lag was from %s to %s", cause.name, longest.CommitTime.UTC().Format(logTimeFormat), longest.CommitTime.Add(longest.Lag).UTC().Format(logTimeFormat))
+	c.report.addValue(cause.name+", longest lag of another table", "s", longest.Lag.Seconds(), maxCopyPauseSeconds)
+	return nil
 }
