@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -17,5 +18,10 @@ func (s *server) handleApplier(writer http.ResponseWriter, request *http.Request
 	}
 	response, err := s.appliers.RecordApplier(&body, time.Now())
 	protocol.WriteResponse(writer, response, err)
+	return nil
+}
+
+func (s *server) announceWaiter(context.Context, string, caller) error {
+	s.waiters.Announce(time.Now().Add(protocol.WaiterDuration))
 	return nil
 }

@@ -64,6 +64,7 @@ type relay struct {
 	streams  streamRegistry
 	refusals refusalRegistry
 	appliers *appliers.Registry
+	waiters  task.Demand // see protocol.WaiterDuration
 
 	copyResources *stream.CopyResources
 	toastValues   *toast.Values

@@ -310,7 +310,7 @@ func (p *replicator) ingestWAL(ctx context.Context, inspected inspection) error 
 	defer stop()
 	defer p.collectToastValues(ctx, primary)()
 	err := ingest.Run(ctx, ingest.Options{
-		Store: p.store, Hosts: p.hosts, Primary: primary, Archive: p.archive, CountStreams: p.streams.countStreams, SyncUntilLSN: p.syncUntilLSN,
+		Store: p.store, Hosts: p.hosts, Primary: primary, Archive: p.archive, CountStreams: p.streams.countStreams, SyncUntilLSN: p.syncUntilLSN, Waiters: &p.waiters,
 		OwnFileNodes: inspected.ownFileNodes, OnActivity: p.slots.RecordActivity, OnProgress: func(lsn pg.LSN) { p.decodedLSN.Store(uint64(lsn)) },
 		OnStart: func() {
 			p.archive.Reset()

@@ -70,6 +70,7 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathOrigins:      newOperationHandler(s, operation.readOrigins),
 		"POST " + protocol.PathSequences:    newOperationHandler(s, operation.readSequences),
 		"POST " + protocol.PathPrimary:      s.handlePrimary,
+		"POST " + protocol.PathWaiter:       s.newSlotHandler(s.announceWaiter),
 		"POST " + protocol.PathApplier:      s.handleApplier,
 		"GET " + protocol.PathStatus:        s.handleStatus,
 		"GET " + protocol.PathData:          s.handleData,

@@ -21,7 +21,7 @@ func (s *scenario) restoreSubscriber(ctx context.Context, dumpArguments []string
 	if slices.Contains(dumpArguments, "--data-only") {
 		dumps = slices.Insert(dumps, 0, []string{"--schema-only"})
 	}
-	restoreArguments := []string{subscriber.GetDSN(), "--set", "ON_ERROR_STOP=1", "--command", "DROP SCHEMA public, pgfanout CASCADE; CREATE SCHEMA public"}
+	restoreArguments := []string{subscriber.GetDSN(), "--set", "ON_ERROR_STOP=1", "--command", "DROP SCHEMA public, pgfanout, pgfanout_executors CASCADE; CREATE SCHEMA public"}
 	for index, arguments := range dumps {
 		path := filepath.Join(subscriber.Server.Directory, fmt.Sprintf("dump_%d.sql", index))
 		if _, err := subscriber.Server.RunProgram(ctx, "pg_dump", slices.Concat(arguments, []string{"--file", path, subscriber.GetDSN()})...); err != nil {

@@ -18,7 +18,7 @@ func dumpDatabase(t *testing.T, database topology.Database, options ...string) (
 // restoreDatabase replaces the contents of database by the dump at path.
 func restoreDatabase(t *testing.T, database topology.Database, path string) {
 	t.Helper()
-	database.MustExec(t, "DROP SCHEMA IF EXISTS public, pgfanout CASCADE; CREATE SCHEMA public; DROP PUBLICATION IF EXISTS slice")
+	database.MustExec(t, "DROP SCHEMA IF EXISTS public, pgfanout, pgfanout_executors CASCADE; CREATE SCHEMA public; DROP PUBLICATION IF EXISTS slice")
 	_, err := database.Server.RunProgram(t.Context(), "psql", database.GetDSN(), "--set", "ON_ERROR_STOP=1", "--file", path)
 	topology.RequireNoError(t, err)
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// heartbeatSubmitInterval is the least time between a batch and a next one that only advances the position.
 	heartbeatSubmitInterval = 100 * time.Millisecond
+	// awaitedSubmitInterval replaces it while an application waits for the position.
+	awaitedSubmitInterval = 2 * time.Millisecond
 	// maxPreparedKeyCount bounds the keys that are kept for one prepared transaction until its verdict.
 	// Without its keys, everything after the verdict waits for it.
 	maxPreparedKeyCount = 256
@@ -146,6 +148,9 @@ func (b *batcher) SubmitDueBatch(sequencer *order.Sequencer) (delay time.Duratio
 		return 0, nil
 	case order.HasPosition:
 		delay = heartbeatSubmitInterval - time.Since(b.lastSubmitTime)
+		if b.executor.connector.Activity.Waiters.IsActive() {
+			delay -= heartbeatSubmitInterval - awaitedSubmitInterval
+		}
 	case order.HasTransactions:
 		b.executor.callScheduler(func(scheduler *schedule.Scheduler) {
 			delay = time.Duration(scheduler.GetSubmitDelay(readClock())) * time.Microsecond

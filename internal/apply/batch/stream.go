@@ -20,7 +20,7 @@ const (
 )
 
 // idleHandler is called before each wait for input. If it returns a positive timeout, it is called again
-// after that time without input.
+// after that time without input, or when an application starts to wait.
 type idleHandler func() (timeout time.Duration, err error)
 
 // streamReader splits the stream into messages, and passes the table descriptors to a tablecache.Cache.
@@ -168,6 +168,7 @@ func (r *streamReader) waitForBuffer() error {
 		}
 		r.setBuffer(buffer)
 	case <-expired:
+	case <-r.tables.Activity.Waiters.GetSignal():
 	}
 	return nil
 }

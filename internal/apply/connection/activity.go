@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/task"
 )
 
 // Activity is what the writers and the monitor share. It is safe for concurrent use.
@@ -22,6 +23,7 @@ type Activity struct {
 	PlanSize         atomic.Int64 // see target.Writer
 	IsPruningBlocked atomic.Bool  // see target.Writer
 	HasRestorer      atomic.Bool  // whether an objectRestorer runs
+	Waiters          task.Demand  // the callers of pgfanout.wait_for_lsn
 	hotRows          target.HotRowDetector
 }
 

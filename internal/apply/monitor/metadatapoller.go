@@ -24,7 +24,7 @@ const (
 )
 
 // metadataPoller copies from the publisher what is not in the stream: the values of sequences, and the origins
-// by which package cycle detects a cycle. Its connection also serves the FillfactorAdjuster.
+// by which package cycle detects a cycle. Its connection also serves the FillfactorAdjuster, and listens for waiting applications.
 type metadataPoller struct {
 	*connection.Connector
 	relay       *status.RelayClient
@@ -32,13 +32,14 @@ type metadataPoller struct {
 	failures    *task.FailureLog
 	fillfactors *FillfactorAdjuster
 	cycles      *cycle.Detector
+	waiterTime  time.Time // of the last announceWaiter
 }
 
 // OpenMetadataPoller fails if the subscription is known to close a cycle.
 func OpenMetadataPoller(c *connection.Connector, relay *status.RelayClient, cycles *cycle.Detector, fillfactors *FillfactorAdjuster, isCopying bool) (*metadataPoller, error) {
 	utf8Connector := *c
 	utf8Connector.Encoding = "UTF8"
-	conn, err := utf8Connector.JoinSession("SET lock_timeout = '100ms'; SET synchronous_commit = local")
+	conn, err := utf8Connector.JoinSession("SET lock_timeout = '100ms'; SET synchronous_commit = local; " + listenSQL)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +59,10 @@ func OpenMetadataPoller(c *connection.Connector, relay *status.RelayClient, cycl
 func (f *metadataPoller) FollowPublisher(isCopying func() bool) error {
 	defer sqlconn.Close(f.Conn)
 	var previousDuration time.Duration
-	for interval := minFollowInterval; task.Sleep(f.Ctx, interval) == nil; {
+	for interval := minFollowInterval; ; {
+		if err := f.serveWaiters(interval); err != nil || f.Ctx.Err() != nil {
+			return err
+		}
 		start := time.Now()
 		if err := f.checkCycle(); err != nil {
 			return err
@@ -71,7 +75,6 @@ func (f *metadataPoller) FollowPublisher(isCopying func() bool) error {
 		interval = min(max(minFollowInterval, followPauseFactor*min(duration, previousDuration)), maxFollowInterval)
 		previousDuration = duration
 	}
-	return nil
 }
 
 func (f *metadataPoller) checkCycle() error {

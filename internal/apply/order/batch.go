@@ -22,7 +22,7 @@ const (
 // GetOpenBatch tells an idle Stream how soon it should call SubmitBatch.
 func (s *Sequencer) GetOpenBatch() OpenBatch {
 	switch {
-	case s.isAborted || s.closed == nil && !s.hasChanges:
+	case s.isAborted || s.closed == nil && !s.hasChanges && !s.hasVerdicts:
 		return HasNothing
 	case s.closed != nil:
 		return HasVerdicts

@@ -49,8 +49,10 @@ type recordBuilder struct {
 
 	// hasChanges reports that entries have arrived since the last record, whose verdicts end at startLSN.
 	hasChanges bool
-	startLSN   pg.LSN
-	progress   Progress
+	// hasVerdicts reports that the last record has verdicts. Readers in SQL see the position after those only in a further record.
+	hasVerdicts bool
+	startLSN    pg.LSN
+	progress    Progress
 
 	compactionInterval int
 	// current and previous describe the records since the last compaction and since the one before.
@@ -66,6 +68,7 @@ func newRecordBuilder(state *State, compactionInterval int) recordBuilder {
 	for _, lsn := range state.PreparesToResend {
 		b.table.putTransaction(&transaction{Prepared: Prepared{LSN: lsn}, recorded: released})
 	}
+	b.table.releasedCount = len(state.PreparesToResend)
 	for lsn := range state.Deferred {
 		b.table.putTransaction(&transaction{Prepared: Prepared{LSN: lsn}, recorded: deferred})
 	}
@@ -183,6 +186,7 @@ func (b *recordBuilder) finishRecord() *Batch {
 	b.sequence++
 	batch := &Batch{Sequence: b.sequence, StartLSN: b.startLSN, Record: b.table.changes, Progress: b.progress}
 	batch.Record.Position = b.position
+	batch.Record.IsIncomplete = b.settings.NeedsCopy() || b.table.releasedCount > 0
 	// The records of one further interval remain, since running batches wait for them.
 	isCompaction := b.sequence-b.current.FirstSequence >= int64(max(b.compactionInterval, len(b.table.byLSN)))
 	if isCompaction {
@@ -199,6 +203,7 @@ func (b *recordBuilder) finishRecord() *Batch {
 	b.progress.TransactionCount = 0
 	b.startLSN = b.position.LSN
 	b.hasChanges = false
+	b.hasVerdicts = false
 	return batch
 }
 
@@ -206,6 +211,7 @@ func (b *recordBuilder) finishRecord() *Batch {
 func (b *recordBuilder) addVerdict(last *Batch, header *entry.Header, t *transaction) {
 	b.setEndPosition(header)
 	b.startLSN = b.position.LSN
+	b.hasVerdicts = true
 	b.table.addVerdict(t, schedule.GetVerdictIndex(last.Sequence))
 	verdict := Verdict{PrepareLSN: t.LSN, IsCommit: header.Kind == entry.CommitPrepared, Position: b.position}
 	last.Record.Verdicts = append(last.Record.Verdicts, verdict)

@@ -47,6 +47,8 @@ type Record struct {
 	// Deferred lists the additions to State.Deferred, as Prepared does, and Undeferred its members that have
 	// ended without being prepared.
 	Deferred, Undeferred []pg.LSN
+	// IsIncomplete reports that a copy or one of PreparesToResend is pending after the record. It is stored only for readers in SQL.
+	IsIncomplete bool
 }
 
 // State is the result of applying records in sequence.
@@ -119,7 +121,10 @@ func (s *State) ListPrepared() []Prepared {
 // ToRecord returns the complete record that produces the state.
 func (s *State) ToRecord() *Record {
 	settings := s.Settings
-	return &Record{Position: s.Position, Prepared: s.ListPrepared(), Settings: &settings, Deferred: slices.Sorted(maps.Keys(s.Deferred))}
+	return &Record{
+		Position: s.Position, Prepared: s.ListPrepared(), Settings: &settings, Deferred: slices.Sorted(maps.Keys(s.Deferred)),
+		IsIncomplete: s.NeedsCopy() || len(s.PreparesToResend) > 0,
+	}
 }
 
 // Clone returns a state that changes independently.

@@ -103,6 +103,8 @@ type preparedTable struct {
 	byLSN map[pg.LSN]*transaction
 	// preparedCount is the number of rows whose actual state is prepared.
 	preparedCount int
+	// releasedCount is the number of rows whose recorded state is released.
+	releasedCount int
 
 	// changes has the transitions since the last record. needsCompleteRecord reports one that it cannot express.
 	changes             Record
@@ -158,6 +160,12 @@ func (p *preparedTable) setRecorded(t *transaction, recorded recordedState) {
 		p.changes.Undeferred = append(p.changes.Undeferred, t.LSN)
 	default:
 		p.needsCompleteRecord = true
+	}
+	if t.recorded == released {
+		p.releasedCount--
+	}
+	if recorded == released {
+		p.releasedCount++
 	}
 	t.recorded = recorded
 	p.putTransaction(t)

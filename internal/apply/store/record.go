@@ -43,6 +43,7 @@ func readCopiedTable(r *codec.Reader) entry.PendingCopy {
 	return entry.PendingCopy{Table: schema.ReadTableName(r)}
 }
 
+// appendRecord starts with the position, which pgfanout.get_applied_lsn parses.
 func appendRecord(dst []byte, record *order.Record) []byte {
 	dst = codec.AppendList(codec.AppendPosition(dst, record.Position), record.Prepared, func(dst []byte, prepared order.Prepared) []byte {
 		return codec.AppendInteger(codec.AppendBytes(codec.AppendInteger(dst, prepared.LSN), prepared.GID), prepared.Time)

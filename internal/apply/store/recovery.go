@@ -129,20 +129,29 @@ func (s *Store) ReplaceState(ctx context.Context, state *order.State) error {
 	for _, lsn := range state.ListUnresolved() {
 		unresolvedLSNs = append(unresolvedLSNs, int64(lsn))
 	}
+	record := state.ToRecord()
 	return execDurably(ctx, s.Conn, `WITH positions AS (DELETE FROM pgfanout.positions WHERE subscription_id = $1),
+		former AS (DELETE FROM pgfanout.incomplete_positions WHERE subscription_id = $1 AND sequence <> $2), `+formatIncompleteInsertion("$6")+`,
 		markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1 AND prepare_lsn < $4 AND prepare_lsn NOT IN (SELECT pg_catalog.unnest($5::int8[])))
 		INSERT INTO pgfanout.positions VALUES ($1, $2, $3)`,
-		s.ID, state.Sequence, appendRecord(nil, state.ToRecord()), int64(state.Position.LSN), unresolvedLSNs)
+		s.ID, state.Sequence, appendRecord(nil, record), int64(state.Position.LSN), unresolvedLSNs, record.IsIncomplete)
+}
+
+// formatIncompleteInsertion returns the common table expression that stores order.Record.IsIncomplete for the subscription $1 and the sequence $2.
+func formatIncompleteInsertion(isIncomplete string) string {
+	return "incomplete AS (INSERT INTO pgfanout.incomplete_positions SELECT $1::int8, $2::int8 WHERE " + isIncomplete + " ON CONFLICT DO NOTHING)"
 }
 
 // InsertRecord durably adds a record in a transaction of its own.
 func (s *Store) InsertRecord(ctx context.Context, sequence int64, record *order.Record) error {
-	return execDurably(ctx, s.Conn, "INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $3::bytea WHERE "+isSameStoreSQL, s.ID, sequence, appendRecord(nil, record))
+	return execDurably(ctx, s.Conn, "WITH "+formatIncompleteInsertion("$4")+" INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $3::bytea WHERE "+isSameStoreSQL,
+		s.ID, sequence, appendRecord(nil, record), record.IsIncomplete)
 }
 
 // DeleteObsolete deletes a range of records, and the markers of the transactions that were committed in it.
 func DeleteObsolete(ctx context.Context, conn *pgx.Conn, id ID, obsolete order.Cleanup) error {
-	_, err := conn.Exec(ctx, `WITH markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1 AND prepare_lsn = ANY ($4))
+	_, err := conn.Exec(ctx, `WITH markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1 AND prepare_lsn = ANY ($4)),
+		incomplete AS (DELETE FROM pgfanout.incomplete_positions WHERE subscription_id = $1 AND sequence >= $2 AND sequence < $3)
 		DELETE FROM pgfanout.positions WHERE subscription_id = $1 AND sequence >= $2 AND sequence < $3`,
 		id, obsolete.FirstSequence, obsolete.EndSequence, obsolete.PrepareLSNs)
 	return err
@@ -154,6 +163,7 @@ func (s *Store) Clear(ctx context.Context, isDropped bool) (gids []string, err e
 	// The position goes first: without it, an applier rolls back whatever a crash here leaves prepared.
 	err = execDurably(ctx, s.Conn, `WITH positions AS (DELETE FROM pgfanout.positions WHERE subscription_id = $1),
 		markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1),
+		incomplete AS (DELETE FROM pgfanout.incomplete_positions WHERE subscription_id = $1),
 		adopted AS (DELETE FROM pgfanout.adopted_transactions WHERE subscription_id = $1)
 		UPDATE pgfanout.subscriptions SET may_replace_rows = true, is_dropped = $2, stop_lsn = NULL, stop_error = NULL WHERE id = $1`,
 		s.ID, isDropped)

@@ -18,6 +18,9 @@ func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *order.Reco
 	conn.Buffer = appendRecord(append(conn.Buffer, 0, 0, 0, 0), record)
 	binary.BigEndian.PutUint32(conn.Buffer[start:], uint32(len(conn.Buffer)-start-4))
 	conn.FinishStatement()
+	if record.IsIncomplete {
+		conn.Queue("INSERT INTO pgfanout.incomplete_positions VALUES ($1::int8, $2::int8) ON CONFLICT DO NOTHING", int64(id), sequence)
+	}
 }
 
 // QueueMarker queues a statement that gives a transaction that is to be prepared its marker, its prepare lock

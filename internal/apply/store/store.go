@@ -87,11 +87,11 @@ func Find(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 	return store, subscriberSchema.Migrate(ctx, conn)
 }
 
-// ProtectTables keeps other roles from writing the store's tables.
+// ProtectTables keeps other roles from writing the store's tables, and lets them read its position.
 func (s *Store) ProtectTables(ctx context.Context) error {
 	names, err := subscriberSchema.ListTables()
 	if err == nil {
-		_, err = s.Conn.Exec(ctx, "SELECT pgfanout.protect_tables($1)", names)
+		_, err = s.Conn.Exec(ctx, "SELECT pgfanout.protect_tables($1), pgfanout.grant_public_usage($1)", names)
 	}
 	return err
 }

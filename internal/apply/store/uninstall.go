@@ -23,7 +23,7 @@ func (s *Store) RemoveSubscription(ctx context.Context, laterNames []string) err
 		return err
 	}
 	if isLast {
-		if _, err := s.Conn.Exec(ctx, "SELECT pgfanout.drop_confinement_roles()"); err != nil {
+		if _, err := s.Conn.Exec(ctx, "SELECT pgfanout.drop_confinement_roles(); SELECT pgfanout.revoke_public_usage()"); err != nil {
 			return err
 		}
 		return subscriberSchema.Remove(ctx, s.Conn)

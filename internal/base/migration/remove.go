@@ -27,7 +27,7 @@ func (s *Schema) ListTables() ([]string, error) {
 	return tables, err
 }
 
-var functionNamePattern = regexp.MustCompile(`FUNCTION (?:IF EXISTS )?pgfanout\.(\w+)`)
+var functionNamePattern = regexp.MustCompile(`(?:FUNCTION|PROCEDURE) (?:IF EXISTS )?pgfanout\.(\w+)`)
 
 func listFunctionNames(files []step) (names []string) {
 	for _, file := range files {

@@ -60,6 +60,9 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 		c.addFinding(SeverityWarning, "machine lists several appliers, but dsn has a local address, which can lead to another database on each machine",
 			"list the subscriber's hosts in dsn, unless that address is a proxy that follows the subscriber's primary")
 	}
+	if err := c.checkPublicUsage(ctx, conn); err != nil {
+		return "", err
+	}
 	if s.IsStandby {
 		return "", errors.New("the subscriber is a read-only standby: set dsn to its primary")
 	}

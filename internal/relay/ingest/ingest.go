@@ -67,6 +67,8 @@ type Options struct {
 	// OwnFileNodes identifies the tables that relays write. OnActivity receives the end of other transactions.
 	OwnFileNodes []pg.OID
 	OnActivity   func(pg.LSN)
+	// Waiters makes a heartbeat follow all received WAL without a delay.
+	Waiters *task.Demand
 	// OnProgress receives the end of the WAL that the decoder has received, which may be inside a record.
 	OnProgress func(pg.LSN)
 	// OnStart is called when the publisher has accepted the decoder's position.
@@ -160,6 +162,11 @@ func (p *pipeline) decodeChunks(ctx context.Context, source *parser) error {
 			if err == nil && p.decoder.GetPosition().LSN <= p.SyncUntilLSN {
 				err = p.syncLog()
 			}
+			if err == nil && len(source.output) == 0 && p.Waiters.IsActive() {
+				err = p.writeHeartbeat()
+			}
+		case <-p.Waiters.GetSignal():
+			err = p.writeHeartbeat()
 		case <-ticker.C:
 			err = p.runPeriodicTasks(ctx)
 			if err == nil && p.isCheckpointed() {

@@ -9,7 +9,7 @@ restore_running_subscriber() {
   require_subscriber
   stop_applier
   "$PG_BIN/pg_dump" "$(format_dsn "$SUBSCRIBER_PORT")" >dump.sql || fail_setup "pg_dump"
-  set_up_subscriber "SET client_min_messages = warning" "DROP SCHEMA pgfanout CASCADE; DROP TABLE event"
+  set_up_subscriber "SET client_min_messages = warning" "DROP SCHEMA pgfanout, pgfanout_executors CASCADE; DROP TABLE event"
   query_subscriber <dump.sql >/dev/null || fail_setup "restore"
   start_applier
 }

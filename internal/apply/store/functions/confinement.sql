@@ -41,25 +41,30 @@ DECLARE
     -- A policy must not hide rows from the triggers that a confinement role runs in place of a more privileged one.
     row_security constant text := CASE WHEN pgfanout.is_confinement_role(owner_oid) THEN 'off' ELSE 'on' END;
     applier constant name := current_user;
+    namespace name;
     previous_role constant text := current_setting('role');
     replication_role constant text := current_setting('session_replication_role');
 BEGIN
     FOR iteration IN 1..3 LOOP
-        SELECT oid, format('pgfanout.%I', proname), xmin INTO executor_oid, executor_name, executor_version FROM pg_proc
-        WHERE proname LIKE 'execute\_as\_owner\_%' AND pronamespace = 'pgfanout'::regnamespace AND proowner = owner_oid AND prosecdef AND provolatile = 'v'
+        namespace := pgfanout.get_executor_schema();
+        SELECT oid, format('%I.%I', namespace, proname), xmin INTO executor_oid, executor_name, executor_version FROM pg_proc
+        WHERE proname LIKE 'execute\_as\_owner\_%' AND pronamespace = namespace::regnamespace AND proowner = owner_oid AND prosecdef AND provolatile = 'v'
             AND prosrc = body AND proconfig = ARRAY['row_security=' || row_security] AND has_function_privilege(oid, 'EXECUTE');
         EXIT WHEN FOUND OR NOT may_create;
         -- Two concurrent GRANTs would fail. The second iteration finds the function of the previous lock holder.
         CONTINUE WHEN pg_advisory_xact_lock('pgfanout'::regnamespace::int, 0) IS NOT NULL AND iteration = 1;
         PERFORM pgfanout.raise_failure('subscriber_privilege', '', '', 'the subscriber''s role cannot create the function that executes statements as ' || owner_oid,
-            format('GRANT ALL ON SCHEMA pgfanout TO %I WITH GRANT OPTION', applier)) WHERE NOT has_schema_privilege('pgfanout', 'CREATE WITH GRANT OPTION');
-        executor_name := 'pgfanout.execute_as_owner_' || replace(gen_random_uuid()::text, '-', '');
+            format('GRANT ALL ON SCHEMA %I TO %I WITH GRANT OPTION', namespace, applier)) WHERE NOT has_schema_privilege(namespace, 'CREATE WITH GRANT OPTION');
+        executor_name := namespace || '.execute_as_owner_' || replace(gen_random_uuid()::text, '-', '');
         SET LOCAL session_replication_role = replica; -- for event triggers
-        EXECUTE format('GRANT %6$s ON SCHEMA pgfanout TO %1$s; SET LOCAL ROLE %1$s;
+        IF has_schema_privilege('public', namespace, 'USAGE') THEN -- as after a restore of only the schema pgfanout
+            EXECUTE format('REVOKE USAGE ON SCHEMA %I FROM PUBLIC', namespace);
+        END IF;
+        EXECUTE format('GRANT %6$s ON SCHEMA %8$I TO %1$s; SET LOCAL ROLE %1$s;
             CREATE FUNCTION %2$s(statement text, has_result boolean) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET row_security = %7$s AS %3$L;
             REVOKE ALL ON FUNCTION %2$s FROM PUBLIC; GRANT EXECUTE ON FUNCTION %2$s TO %4$I; SET LOCAL ROLE %5$L;
-            REVOKE %6$s ON SCHEMA pgfanout FROM %1$s', owner_oid, executor_name, body, applier, previous_role,
-            CASE WHEN has_schema_privilege(owner_oid, 'pgfanout', 'USAGE') THEN 'CREATE' ELSE 'USAGE, CREATE' END, row_security);
+            REVOKE %6$s ON SCHEMA %8$I FROM %1$s', owner_oid, executor_name, body, applier, previous_role,
+            CASE WHEN has_schema_privilege(owner_oid, namespace, 'USAGE') THEN 'CREATE' ELSE 'USAGE, CREATE' END, row_security, namespace);
         PERFORM set_config('session_replication_role', replication_role, true);
     END LOOP;
 END $$;
@@ -70,7 +75,8 @@ CREATE OR REPLACE FUNCTION pgfanout.drop_unused_executors() RETURNS void LANGUAG
 DECLARE
     executor regprocedure;
 BEGIN
-    FOR executor IN WITH executors AS MATERIALIZED (SELECT oid, proowner FROM pg_proc WHERE proname LIKE 'execute\_as\_owner\_%' AND pronamespace = 'pgfanout'::regnamespace)
+    FOR executor IN WITH executors AS MATERIALIZED (SELECT oid, proowner FROM pg_proc WHERE proname LIKE 'execute\_as\_owner\_%' 
+            AND pronamespace IN ('pgfanout'::regnamespace, to_regnamespace('pgfanout_executors')))
         -- pg_shdepend omits the predefined roles.
         SELECT oid FROM executors WHERE proowner >= 16384 AND NOT pgfanout.is_confinement_role(proowner) AND NOT EXISTS (SELECT FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND refobjid = proowner
             AND deptype = 'o' AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
@@ -89,7 +95,7 @@ CREATE OR REPLACE FUNCTION pgfanout.drop_confinement_roles() RETURNS void LANGUA
 DECLARE
     dropped regrole;
 BEGIN
-    FOR dropped IN SELECT DISTINCT proowner FROM pg_proc WHERE pronamespace = 'pgfanout'::regnamespace AND pgfanout.is_confinement_role(proowner)
+    FOR dropped IN SELECT DISTINCT proowner FROM pg_proc WHERE pronamespace IN ('pgfanout'::regnamespace, pgfanout.get_executor_schema()::regnamespace) AND pgfanout.is_confinement_role(proowner)
         AND current_setting('is_superuser')::boolean
     LOOP
         EXECUTE format('DROP OWNED BY %s', dropped);
