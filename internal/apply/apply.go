@@ -44,6 +44,7 @@ import (
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/protocol/credential"
 )
 
 const (
@@ -65,6 +66,7 @@ type applier struct {
 	logger        *slog.Logger
 	statusTracker *status.Tracker
 	relay         *status.RelayClient
+	clients       protocol.ClientCache // for the periodic requests to all relays
 	// initialSubscription is subscription before any reloadSubscription.
 	initialSubscription *config.Subscription
 
@@ -112,6 +114,7 @@ func newApplier(cfg *config.Config, subscription *config.Subscription, logger *s
 		config: cfg, subscription: subscription, initialSubscription: subscription, logger: logger, statusTracker: status.NewTracker(name),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))), claimedEpochs: make(chan store.Epoch, 1),
 	}
+	a.clients.Identity = credential.Identity{Role: credential.RoleSubscription, Name: name}
 	a.lockTimeouts.GetAppliedLSN = a.statusTracker.GetAppliedLSN
 	a.subscriberTimeline = failover.Timeline{Config: cfg, Subscription: subscription}
 	a.relay = &status.RelayClient{Status: a.statusTracker, PreviewXIDs: make(chan []pg.XID), StandbyDetected: make(chan struct{})}
@@ -133,13 +136,14 @@ func (a *applier) run(ctx context.Context, registry prometheus.Registerer, maint
 		return err
 	}
 	defer func() { a.relay.GetClient().Close() }()
+	defer a.clients.Close()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	cfg := a.config
 	tasks.Go(func() { a.relay.SendReports(ctx) })
-	tasks.Go(func() { cancel(watchEpochs(ctx, cfg, a.initialSubscription.Name, a.claimedEpochs)) })
+	tasks.Go(func() { cancel(watchEpochs(ctx, cfg, &a.clients, a.claimedEpochs)) })
 	tasks.Go(func() { maintainLease(ctx) })
 	err := a.runSessions(ctx)
 	if errors.Is(context.Cause(ctx), sessionerror.ErrSuperseded) {

@@ -7,7 +7,6 @@ import (
 	"pgfanout/internal/apply/direct"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
-	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/protocol/credential"
 )
@@ -46,7 +45,7 @@ func (a *applier) connectRelay() error {
 
 // switchRelay moves to the next relay. It rereads the file, in which relays come and go.
 func (a *applier) switchRelay() {
-	if cfg, err := config.Load(a.config.Path); err == nil {
+	if cfg, err := a.config.Reload(); err == nil {
 		a.config = cfg
 	}
 	a.relayIndex++

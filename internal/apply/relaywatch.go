@@ -9,7 +9,6 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/protocol/credential"
 )
 
 const (
@@ -26,11 +25,12 @@ type relayWatcher struct {
 	config           *config.Config
 	subscriptionName string
 	client           *protocol.Client // of the stream's relay
+	clients          *protocol.ClientCache
 	statusTracker    *status.Tracker
 }
 
 func (a *applier) newRelayWatcher() relayWatcher {
-	return relayWatcher{config: a.config, subscriptionName: a.subscription.Name, client: a.relay.GetClient(), statusTracker: a.statusTracker}
+	return relayWatcher{config: a.config, subscriptionName: a.subscription.Name, client: a.relay.GetClient(), clients: &a.clients, statusTracker: a.statusTracker}
 }
 
 // waitForLeadingRelay returns the name of a relay that should replace that of the stream, or "" when ctx is done.
@@ -50,7 +50,7 @@ func (w relayWatcher) waitForLeadingRelay(ctx context.Context) string {
 
 func (w relayWatcher) findLeadingRelay(ctx context.Context) string {
 	cfg := w.config
-	if current, err := config.Load(cfg.Path); err == nil { // relays come and go
+	if current, err := cfg.Reload(); err == nil { // relays come and go
 		cfg = current
 	}
 	if len(cfg.Relays) < 2 {
@@ -65,12 +65,11 @@ func (w relayWatcher) findLeadingRelay(ctx context.Context) string {
 		if relay.Name == current.Relay.Name {
 			continue
 		}
-		client, err := protocol.NewClient(cfg, relay, credential.Identity{Role: credential.RoleSubscription, Name: w.subscriptionName})
+		client, err := w.clients.GetClient(cfg, relay)
 		if err != nil {
 			continue
 		}
 		other, err := readRelayStatus(ctx, client)
-		client.Close()
 		if err == nil && isRelayLeading(other, current, w.subscriptionName) {
 			return relay.Name
 		}

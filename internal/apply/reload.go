@@ -9,7 +9,7 @@ import (
 // delete more data than the settings at its start, and neither does an absent key, because the file may be partly written.
 func (a *applier) reloadSubscription() (next *config.Subscription, hasChangedRetention bool) {
 	current := a.subscription
-	cfg, err := config.Load(a.config.Path)
+	cfg, err := a.config.Reload()
 	if err != nil {
 		return current, false
 	}

@@ -12,7 +12,6 @@ import (
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/protocol/credential"
 )
 
 // epochCheckInterval is the interval at which an applier sends its epoch to the relays.
@@ -20,18 +19,17 @@ const epochCheckInterval = time.Second
 
 // watchEpochs returns ErrSuperseded once a relay knows a later applier of the subscription, or nil when ctx is done. The fence
 // does not reach an applier that writes another database, as after a move of the subscriber.
-func watchEpochs(ctx context.Context, cfg *config.Config, subscriptionName string, claimedEpochs <-chan store.Epoch) error {
-	request := protocol.PrimaryRequest{SlotRequest: protocol.SlotRequest{Subscription: subscriptionName}}
+func watchEpochs(ctx context.Context, cfg *config.Config, clients *protocol.ClientCache, claimedEpochs <-chan store.Epoch) error {
+	request := protocol.PrimaryRequest{SlotRequest: protocol.SlotRequest{Subscription: clients.Identity.Name}}
 	select {
 	case epoch := <-claimedEpochs:
 		request.Epoch = int64(epoch)
 	case <-ctx.Done():
 		return nil
 	}
-	identity := credential.Identity{Role: credential.RoleSubscription, Name: subscriptionName}
 	for claimTime := time.Now(); ctx.Err() == nil; _ = task.Sleep(ctx, epochCheckInterval) {
 		request.EpochAge = time.Since(claimTime)
-		responses, _ := failover.SendPrimaryRequest(ctx, cfg, identity, request) // repeated if it fails
+		responses, _ := failover.SendPrimaryRequest(ctx, cfg, clients, request) // repeated if it fails
 		if slices.ContainsFunc(responses, func(response protocol.PrimaryResponse) bool { return response.HasLaterEpoch }) {
 			return sessionerror.ErrSuperseded
 		}

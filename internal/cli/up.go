@@ -64,7 +64,7 @@ func (a *application) superviseProcesses(ctx context.Context, cfg *config.Config
 	children.SetProcesses(processes)
 	for lastError := ""; task.Sleep(ctx, configPollInterval) == nil; {
 		previous := processes
-		if processes, err = a.reloadProcesses(cfg.Path, options); err != nil {
+		if processes, err = a.reloadProcesses(cfg, options); err != nil {
 			if err.Error() != lastError {
 				a.logger.Error("the configuration file is invalid; the running processes are unchanged", "error", err)
 			}
@@ -79,8 +79,8 @@ func (a *application) superviseProcesses(ctx context.Context, cfg *config.Config
 	return nil
 }
 
-func (a *application) reloadProcesses(path string, options upOptions) ([]supervisor.Process, error) {
-	cfg, err := config.Load(path)
+func (a *application) reloadProcesses(initial *config.Config, options upOptions) ([]supervisor.Process, error) {
+	cfg, err := initial.Reload()
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,11 @@ type Config struct {
 	// IgnoredLogicalSlots names the slots of built-in replication that the relays' tables cannot stop.
 	IgnoredLogicalSlots []string `toml:"ignored_logical_slots"`
 
+	// subscriptionIndexes spares GetSubscription a search, unless Subscriptions has changed since Load.
+	subscriptionIndexes map[string]int
+	// SubscriptionDefaults is already part of Subscriptions.
+	SubscriptionDefaults Subscription `toml:"subscription_defaults"`
+
 	Publisher     Publisher      `toml:"publisher"`
 	Relays        []Relay        `toml:"relay"`
 	Subscriptions []Subscription `toml:"subscription"`
@@ -99,6 +104,9 @@ func (c *Config) GetRelay(name string) (*Relay, error) {
 
 // GetSubscription returns the subscription of the given name.
 func (c *Config) GetSubscription(name string) (*Subscription, error) {
+	if index := c.subscriptionIndexes[name]; index < len(c.Subscriptions) && c.Subscriptions[index].Name == name {
+		return &c.Subscriptions[index], nil
+	}
 	return findByName(c, "subscription", c.Subscriptions, name, func(item *Subscription) string { return item.Name })
 }
 

@@ -25,6 +25,7 @@ type source struct {
 
 // tableTypes maps a table name to the structure that lists its keys; "" is the top level.
 var tableTypes = map[string]reflect.Type{
+	defaultsTable:  reflect.TypeFor[Subscription](),
 	"":             reflect.TypeFor[Config](),
 	"publisher":    reflect.TypeFor[Publisher](),
 	"relay":        reflect.TypeFor[Relay](),
@@ -37,7 +38,11 @@ func (s *source) addErrorAtLine(line int, format string, arguments ...any) {
 	if line > 0 {
 		location = fmt.Sprintf("%s:%d", s.path, line)
 	}
-	s.errors = append(s.errors, fmt.Errorf("%s: %s", location, fmt.Sprintf(format, arguments...)))
+	message := location + ": " + fmt.Sprintf(format, arguments...)
+	// An invalid default fails for each subscription.
+	if !slices.ContainsFunc(s.errors, func(err error) bool { return err.Error() == message }) {
+		s.errors = append(s.errors, errors.New(message))
+	}
 }
 
 // addError reports an error at the line of key, or of its table's header if key is absent.
@@ -57,9 +62,12 @@ func (s *source) indexKeys(data []byte) {
 	table := ""
 	prefix := ""
 	elementCounts := map[string]int{}
+	line, lineOffset := 1, 0
 	for parser.NextExpression() {
 		node := parser.Expression()
-		key, line := getKey(&parser, node)
+		key, offset := getKey(node)
+		line += bytes.Count(data[lineOffset:offset], []byte("\n")) // Parser.Shape would count from the start of the file
+		lineOffset = offset
 		if node.Kind == unstable.KeyValue {
 			s.indexKeyValue(table, prefix, key, line, node.Value())
 			continue
@@ -94,18 +102,20 @@ func describeSyntaxError(cause string, rest []byte) string {
 	return fmt.Sprintf(`invalid TOML (%s): write key = "text" with plain spaces and straight quotes, and start comments with #`, cause)
 }
 
-func getKey(parser *unstable.Parser, node *unstable.Node) (key string, line int) {
+func getKey(node *unstable.Node) (key string, offset int) {
 	var parts []string
 	for iterator := node.Key(); iterator.Next(); {
 		parts = append(parts, string(iterator.Node().Data))
-		line = parser.Shape(iterator.Node().Raw).Start.Line
+		offset = int(iterator.Node().Raw.Offset)
 	}
-	return strings.Join(parts, "."), line
+	return strings.Join(parts, "."), offset
 }
 
+func isSingleTable(table string) bool { return table == "publisher" || table == defaultsTable }
+
 func formatHeader(table string) string {
-	if table == "publisher" {
-		return "[publisher]"
+	if isSingleTable(table) {
+		return "[" + table + "]"
 	}
 	return "[[" + table + "]]"
 }
@@ -114,7 +124,7 @@ func (s *source) checkHeader(table string, isArray bool, line int) {
 	switch {
 	case table == "" || tableTypes[table] == nil:
 		s.addErrorAtLine(line, "unknown table %q: write [publisher], [[relay]], [[subscription]] or [[consumer]]", table)
-	case isArray == (table == "publisher"):
+	case isArray == isSingleTable(table):
 		s.addErrorAtLine(line, "wrong number of brackets: write %s", formatHeader(table))
 	}
 }
@@ -141,16 +151,22 @@ func (s *source) indexKeyValue(table, prefix, key string, line int, value *unsta
 	}
 }
 
-// getFieldTypes returns the keys that take a value in table.
-func getFieldTypes(table string) map[string]reflect.Type {
-	types := map[string]reflect.Type{}
-	for field := range tableTypes[table].Fields() {
-		if key := field.Tag.Get("toml"); key != "-" && tableTypes[key] == nil {
-			types[key] = field.Type
+// fieldTypes holds the results of getFieldTypes.
+var fieldTypes = func() map[string]map[string]reflect.Type {
+	types := map[string]map[string]reflect.Type{}
+	for table, tableType := range tableTypes {
+		types[table] = map[string]reflect.Type{}
+		for field := range tableType.Fields() {
+			if key := field.Tag.Get("toml"); field.IsExported() && key != "-" && tableTypes[key] == nil {
+				types[table][key] = field.Type
+			}
 		}
 	}
 	return types
-}
+}()
+
+// getFieldTypes returns the keys that take a value in table.
+func getFieldTypes(table string) map[string]reflect.Type { return fieldTypes[table] }
 
 func checkValue(fieldType reflect.Type, value *unstable.Node) error {
 	expectedKind := unstable.String
@@ -198,7 +214,7 @@ func suggestKey(table, key string) string {
 	}
 	var headers []string
 	for _, other := range slices.Sorted(maps.Keys(tableTypes)) {
-		if _, isKnown := getFieldTypes(other)[key]; isKnown {
+		if _, isKnown := getFieldTypes(other)[key]; isKnown && other != defaultsTable {
 			headers = append(headers, formatHeader(other))
 		}
 	}

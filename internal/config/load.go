@@ -12,6 +12,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"pgfanout/internal/base/filecache"
 )
 
 // Load reads and validates a configuration file, applies the defaults, and resolves relative paths
@@ -33,6 +35,11 @@ func Load(path string) (*Config, error) {
 	return parseConfig(absolutePath, data)
 }
 
+var reloadCache filecache.Cache[*Config]
+
+// Reload returns the present contents of c.Path, which it parses only after a change. The result must not be modified.
+func (c *Config) Reload() (*Config, error) { return reloadCache.Load(c.Path, parseConfig) }
+
 func parseConfig(path string, data []byte) (*Config, error) {
 	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
@@ -47,7 +54,11 @@ func parseConfig(path string, data []byte) (*Config, error) {
 		return nil, describeDecodeError(path, err)
 	}
 	config.applyDefaults()
+	source.applySubscriptionDefaults(config)
+	source.resolvePaths(config)
+	config.subscriptionIndexes = make(map[string]int, len(config.Subscriptions))
 	for index := range config.Subscriptions {
+		config.subscriptionIndexes[config.Subscriptions[index].Name] = index
 		config.Subscriptions[index].IgnoredLogicalSlots = config.IgnoredLogicalSlots
 	}
 	if source.validateConfig(config); len(source.errors) > 0 {
@@ -68,22 +79,9 @@ func describeDecodeError(path string, err error) error {
 }
 
 func (c *Config) applyDefaults() {
-	c.CredentialsDirectory = c.resolvePath(c.CredentialsDirectory)
 	for index := range c.Relays {
-		relay := &c.Relays[index]
-		relay.DataDirectory = c.resolvePath(relay.DataDirectory)
-		if relay.ListenAddress == "" {
+		if relay := &c.Relays[index]; relay.ListenAddress == "" {
 			relay.ListenAddress = relay.Address
 		}
 	}
-}
-
-func (c *Config) resolvePath(path string) string {
-	switch {
-	case path == "":
-		return ""
-	case filepath.IsAbs(path):
-		return filepath.Clean(path)
-	}
-	return filepath.Join(filepath.Dir(c.Path), path)
 }

@@ -37,7 +37,7 @@ func (a authenticator) authenticateRequest(request *http.Request) (caller, error
 	if conn.isLocal {
 		return caller{isLocal: true}, nil
 	}
-	identity, err := a.verifyCredential(request.TLS)
+	identity, err := a.verifyCredential(request.TLS, &conn.listener.revocations)
 	if err != nil {
 		return caller{}, protocol.NewError(protocol.CodeForbidden, "%v", err)
 	}
@@ -57,12 +57,12 @@ func (a authenticator) authenticateRequest(request *http.Request) (caller, error
 	return caller{identity: identity}, err
 }
 
-func (a authenticator) verifyCredential(state *tls.ConnectionState) (credential.Identity, error) {
+func (a authenticator) verifyCredential(state *tls.ConnectionState, cache *credential.RevocationCache) (credential.Identity, error) {
 	identity, err := credential.GetPeerIdentity(state)
 	if err != nil {
 		return identity, fmt.Errorf("%w; run as the relay's user, or use a credential from `pgfanout credentials`", err)
 	}
-	revocations, err := credential.ReadRevocations(a.config.getConfig().CredentialsDirectory)
+	revocations, err := cache.ReadRevocations(a.config.getConfig().CredentialsDirectory)
 	if err != nil {
 		return identity, err
 	}

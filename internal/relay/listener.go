@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	maxConnectionCount = 4096
+	// maxConnectionCount suffices for 2,000 appliers, each of which keeps up to five connections open.
+	maxConnectionCount = 16384
 	// maxConnectionsPerClient limits the connections of one credential, and the connections from one
 	// IP address that have not yet sent an authenticated request. Neither can then use up the total.
 	maxConnectionsPerClient = 64
@@ -26,7 +27,8 @@ const (
 // listener adds TLS where it is required and limits the connections.
 type listener struct {
 	net.Listener
-	tlsConfig *tls.Config // nil without a credentials_directory
+	tlsConfig   *tls.Config // nil without a credentials_directory
+	revocations credential.RevocationCache
 
 	mutex       sync.Mutex // guards the fields below and each connection's client
 	connections map[*countedConn]bool
@@ -88,7 +90,7 @@ func (l *listener) closeRevokedConnections(credentialsDirectory string) error {
 	if l.tlsConfig == nil {
 		return nil
 	}
-	revocations, err := credential.ReadRevocations(credentialsDirectory)
+	revocations, err := l.revocations.ReadRevocations(credentialsDirectory)
 	if err != nil {
 		return err
 	}

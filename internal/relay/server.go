@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -122,13 +121,14 @@ func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request, sende
 }
 
 func (s *server) getVisibleStatus(sender caller) protocol.Status {
+	if sender.identity.Role == credential.RoleSubscription {
+		return s.getSubscriptionStatus(sender.identity.Name)
+	}
 	status := s.getStatus()
 	if sender.identity.Role == credential.RoleRelay {
 		for index := range status.Slots {
 			status.Slots[index].Report = nil // it may quote a subscriber's own rows
 		}
-	} else {
-		status.Slots = slices.DeleteFunc(status.Slots, func(current protocol.SlotStatus) bool { return sender.requireSlot(current.Name) != nil })
 	}
 	return status
 }

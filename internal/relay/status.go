@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/slot"
@@ -58,11 +59,30 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 }
 
 func (r *relay) getStatus() protocol.Status {
+	return r.getStatusOf(r.slots.ListSlots(), r.config.getConfig().Subscriptions)
+}
+
+// getSubscriptionStatus omits the slots of other subscriptions.
+func (r *relay) getSubscriptionStatus(name string) protocol.Status {
+	subscription, err := r.config.getConfig().GetSubscription(name)
+	if err != nil {
+		return r.getStatusOf(nil, nil)
+	}
+	current := r.slots.GetSlot(name)
+	current.Name = name
+	return r.getStatusOf([]slot.Slot{current}, []config.Subscription{*subscription})
+}
+
+func (r *relay) getStatusOf(stored []slot.Slot, subscriptions []config.Subscription) protocol.Status {
 	status := protocol.Status{Relay: r.getRelayStatus(), Slots: []protocol.SlotStatus{}, IsDecoding: r.health.isDecoding.Load()}
-	slots := slices.Clone(r.slots.ListSlots())
-	for _, subscription := range r.config.getConfig().Subscriptions {
-		if !slices.ContainsFunc(slots, func(current slot.Slot) bool { return current.Name == subscription.Name }) {
-			slots = append(slots, slot.Slot{Name: subscription.Name})
+	slots := slices.Clone(stored)
+	isStored := make(map[string]bool, len(stored))
+	for index := range stored {
+		isStored[stored[index].Name] = true
+	}
+	for index := range subscriptions {
+		if name := subscriptions[index].Name; !isStored[name] {
+			slots = append(slots, slot.Slot{Name: name})
 		}
 	}
 	slices.SortFunc(slots, func(a, b slot.Slot) int { return cmp.Compare(a.Name, b.Name) })

@@ -185,7 +185,9 @@ func (t *Timeline) recordPrimary(ctx context.Context, primary protocol.Subscribe
 		}
 	}
 	identity := cmp.Or(t.identity, credential.Identity{Role: credential.RoleSubscription, Name: t.Subscription.Name})
-	responses, err := SendPrimaryRequest(ctx, t.Config, identity, request)
+	clients := &protocol.ClientCache{Identity: identity}
+	defer clients.Close()
+	responses, err := SendPrimaryRequest(ctx, t.Config, clients, request)
 	latest := primary
 	for _, response := range responses {
 		if response.Supersedes(primary) && response.Timeline >= latest.Timeline {
@@ -196,8 +198,8 @@ func (t *Timeline) recordPrimary(ctx context.Context, primary protocol.Subscribe
 }
 
 // SendPrimaryRequest returns the response of each relay, which is zero if it has failed. One must answer.
-func SendPrimaryRequest(ctx context.Context, cfg *config.Config, identity credential.Identity, request protocol.PrimaryRequest) ([]protocol.PrimaryResponse, error) {
-	if current, err := config.Load(cfg.Path); err == nil { // relays come and go
+func SendPrimaryRequest(ctx context.Context, cfg *config.Config, clients *protocol.ClientCache, request protocol.PrimaryRequest) ([]protocol.PrimaryResponse, error) {
+	if current, err := cfg.Reload(); err == nil { // relays come and go
 		cfg = current
 	}
 	responses := make([]protocol.PrimaryResponse, len(cfg.Relays))
@@ -205,9 +207,8 @@ func SendPrimaryRequest(ctx context.Context, cfg *config.Config, identity creden
 	var group sync.WaitGroup
 	for index := range cfg.Relays {
 		group.Go(func() {
-			client, err := protocol.NewClient(cfg, &cfg.Relays[index], identity)
+			client, err := clients.GetClient(cfg, &cfg.Relays[index])
 			if errs[index] = err; err == nil {
-				defer client.Close()
 				responses[index], errs[index] = requestPrimary(ctx, client, request)
 			}
 		})

@@ -57,7 +57,7 @@ func startAnnouncer(ctx context.Context, cfg *config.Config, subscriptionName st
 	}
 	group.Go(func() {
 		for ctx.Err() == nil {
-			if current, err := config.Load(cfg.Path); err == nil { // relays come and go
+			if current, err := cfg.Reload(); err == nil { // relays come and go
 				cfg = current
 			}
 			a.startRequests(ctx, cfg, &group)

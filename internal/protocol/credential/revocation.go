@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strconv"
 
+	"pgfanout/internal/base/filecache"
 	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/config"
 )
@@ -38,14 +38,27 @@ type Revocations struct {
 
 // ReadRevocations reads the file in directory. An absent file revokes nothing.
 func ReadRevocations(directory string) (*Revocations, error) {
-	revocations := &Revocations{Version: revocationsVersion, OldestValid: map[string]issueNumber{}}
-	path := filepath.Join(directory, RevocationsFileName)
-	data, err := os.ReadFile(path)
+	return new(RevocationCache).ReadRevocations(directory)
+}
+
+// RevocationCache parses the file only after a change. It is safe for concurrent use.
+type RevocationCache struct{ file filecache.Cache[*Revocations] }
+
+// ReadRevocations is the function of that name, but its callers share the result.
+func (c *RevocationCache) ReadRevocations(directory string) (*Revocations, error) {
+	revocations, err := c.file.Load(filepath.Join(directory, RevocationsFileName), parseRevocations)
 	if errors.Is(err, fs.ErrNotExist) {
-		return revocations, nil
-	} else if err != nil {
-		return nil, err
+		return newRevocations(), nil
 	}
+	return revocations, err
+}
+
+func newRevocations() *Revocations {
+	return &Revocations{Version: revocationsVersion, OldestValid: map[string]issueNumber{}}
+}
+
+func parseRevocations(path string, data []byte) (*Revocations, error) {
+	revocations := newRevocations()
 	if err := json.Unmarshal(data, revocations); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
