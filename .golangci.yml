@@ -65,6 +65,12 @@ linters:
           list-mode: lax
           allow: [pgfanout/internal/base, pgfanout/internal/changelog, pgfanout/internal/config, pgfanout/internal/decode, pgfanout/internal/format, pgfanout/internal/protocol, pgfanout/internal/publication, pgfanout/internal/publisher, pgfanout/internal/relay]
           deny: [{ pkg: pgfanout/ }]
+        relay-stream:
+          files: ["**/internal/relay/stream/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/relay$ }, { pkg: pgfanout/internal/relay/copysource }]
+        relay-copysource:
+          files: ["**/internal/relay/copysource/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/relay$ }]
         apply:
           files: ["**/internal/apply/**", "!$test", "!**/targettest/**"]
           list-mode: lax

@@ -8,8 +8,8 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/copysource"
 	"pgfanout/internal/relay/hosts"
-	"pgfanout/internal/relay/stream"
 )
 
 // getOldestActiveLSN returns the oldest active LSN if a slot may start there.
@@ -27,7 +27,7 @@ func (s *subscriptionStream) getOldestActiveLSNForSlot(timeline pg.TimelineID, c
 	case metadata.History.GetTimeline() != timeline || !s.isCurrent(s.log) || s.health.getState().needsRebuild:
 		return 0, s.health.newNotReadyError()
 	case oldestActiveLSN < s.log.GetFloor() || (startLSN < endLSN && uint64(endLSN-startLSN) > uint64(s.config.getConfig().MaxSlotLag)):
-		return 0, stream.ErrOldestActiveLSNNotRetained
+		return 0, copysource.ErrOldestActiveLSNNotRetained
 	default:
 		return oldestActiveLSN, nil
 	}

@@ -30,12 +30,12 @@ import (
 	"pgfanout/internal/decode"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/appliers"
+	"pgfanout/internal/relay/copysource"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/pgoutput"
 	"pgfanout/internal/relay/slotstore"
-	"pgfanout/internal/relay/stream"
 	"pgfanout/internal/relay/toast"
 )
 
@@ -66,7 +66,7 @@ type relay struct {
 	appliers *appliers.Registry
 	waiters  task.Demand // see protocol.WaiterDuration
 
-	copyResources *stream.CopyResources
+	copyResources *copysource.CopyResources
 	toastValues   *toast.Values
 	consumers     *pgoutput.Server
 
@@ -120,7 +120,7 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	r := &relay{name: name, settings: *settings, logger: logger, filesystem: filesystem, config: watcher, health: health{relayName: name}}
 	r.peers = peers.NewSet(name, watcher.getConfig, r.getRelayStatus)
 	r.streams = streamRegistry{streams: map[string]*activeStream{}, failures: task.NewFailureLog(logger, "continue a stream")}
-	r.copyResources = stream.NewCopyResources(settings.DataDirectory)
+	r.copyResources = copysource.NewCopyResources(settings.DataDirectory)
 	r.appliers = appliers.NewRegistry(time.Now())
 	r.statistics.Store(&decode.Statistics{})
 	r.store, err = datastore.New(datastore.Options{

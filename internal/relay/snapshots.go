@@ -9,14 +9,14 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/relay/stream"
+	"pgfanout/internal/relay/copysource"
 )
 
 var errSnapshotEnded = errors.New("the snapshot of the copy has ended")
 
 // heldSnapshot is the snapshot of a stream's copy.
 type heldSnapshot struct {
-	*stream.Snapshot
+	*copysource.Snapshot
 	ctx    context.Context // ends with the snapshot
 	cancel func(cause error)
 }
@@ -56,11 +56,11 @@ func (s *server) cancelAtPrimaryChange(ctx context.Context, incarnation pg.Incar
 }
 
 // serveSnapshot holds a snapshot until its client disconnects, another replaces it, or the stream ends.
-func (a *activeStream) serveSnapshot(ctx context.Context, resources *stream.CopyResources, staged []protocol.StagedTables, output *protocol.Sender) error {
+func (a *activeStream) serveSnapshot(ctx context.Context, resources *copysource.CopyResources, staged []protocol.StagedTables, output *protocol.Sender) error {
 	go a.cancelAtEnd(ctx, output, errSnapshotEnded)
 	options := *a.options.Load()
 	options.Staged = staged
-	snapshot, err := stream.TakeSnapshot(ctx, options, resources)
+	snapshot, err := copysource.TakeSnapshot(ctx, options, resources)
 	if err != nil {
 		return convertLostError(options.Relay.HandleLogError(ctx, err))
 	}

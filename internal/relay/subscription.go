@@ -17,6 +17,7 @@ import (
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/copysource"
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/stream"
 )
@@ -103,7 +104,11 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 		options.Logger.Info("stream started", "generation", opened.generation, "lsn", options.Position)
 		spooled := options // snapshot requests read options, and have their own senders
 		spooled.BeginLargeRow = (&largeRowSpooler{output: output, directory: opened.settings.DataDirectory}).beginRow
-		err = stream.Run(ctx, spooled)
+		if len(options.Staged) > 0 {
+			err = copysource.RunSwitch(ctx, spooled)
+		} else {
+			err = stream.Run(ctx, spooled)
+		}
 	}
 	return opened.HandleLogError(ctx, err)
 }

@@ -11,8 +11,8 @@ import (
 	"pgfanout/internal/format/entry"
 )
 
-// noLimit makes a cursor follow the end of the log.
-const noLimit pg.LSN = math.MaxUint64
+// NoLimit makes a cursor follow the end of the log.
+const NoLimit pg.LSN = math.MaxUint64
 
 // ReadError reports that this relay cannot supply the log after LSN, because it is below the floor
 // or corrupt.
@@ -39,7 +39,7 @@ func (e *GapError) Error() string {
 
 // cursor reads the log up to an exact position and refuses to pass a Gap entry.
 type cursor struct {
-	reader *changelog.Reader
+	Reader *changelog.Reader
 	unread []byte // the rest of the reader's buffer
 	// position is the EndLSN of the last entry that has begun, which is complete unless isInEntry.
 	position  pg.LSN
@@ -47,7 +47,7 @@ type cursor struct {
 	largeRow  largeRowScope
 }
 
-func openCursor(ctx context.Context, log logSource, after pg.LSN) (*cursor, error) {
+func OpenCursor(ctx context.Context, log logSource, after pg.LSN) (*cursor, error) {
 	reader, err := log.NewReader(ctx, after)
 	if err != nil {
 		return nil, wrapReadError(after, err)
@@ -55,7 +55,7 @@ func openCursor(ctx context.Context, log logSource, after pg.LSN) (*cursor, erro
 	if log.keepsRowBlocks {
 		reader.KeepRowBlocks()
 	}
-	opened := &cursor{reader: reader, position: after}
+	opened := &cursor{Reader: reader, position: after}
 	reader.SetLargeBlockHook(opened.largeRow.wrapHook(ctx, log.beginLargeRow))
 	return opened, nil
 }
@@ -67,8 +67,8 @@ func wrapReadError(lsn pg.LSN, err error) error {
 	return err
 }
 
-func (c *cursor) close() {
-	c.reader.Close()
+func (c *cursor) Close() {
+	c.Reader.Close()
 	_ = c.releaseBuffer() // a failure closes the connection
 }
 
@@ -83,7 +83,7 @@ func (c *cursor) read(ctx context.Context, limit pg.LSN) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.unread, err = c.reader.Next(ctx)
+		c.unread, err = c.Reader.Next(ctx)
 		if err != nil {
 			return nil, wrapReadError(c.position, err)
 		}
@@ -125,8 +125,8 @@ func (c *cursor) scanMessages(limit pg.LSN) (size int, err error) {
 	return size, nil
 }
 
-// readUntil passes all entries up to limit to next.
-func (c *cursor) readUntil(ctx context.Context, limit pg.LSN, next messageHandler) error {
+// ReadUntil passes all entries up to limit to next.
+func (c *cursor) ReadUntil(ctx context.Context, limit pg.LSN, next MessageHandler) error {
 	for {
 		messages, err := c.read(ctx, limit)
 		if messages == nil {
@@ -138,18 +138,18 @@ func (c *cursor) readUntil(ctx context.Context, limit pg.LSN, next messageHandle
 	}
 }
 
-// readRange passes the entries with after < EndLSN <= limit to next.
-func readRange(ctx context.Context, log logSource, after, limit pg.LSN, next messageHandler) error {
-	source, err := openCursor(ctx, log, after)
+// ReadRange passes the entries with after < EndLSN <= limit to next.
+func ReadRange(ctx context.Context, log logSource, after, limit pg.LSN, next MessageHandler) error {
+	source, err := OpenCursor(ctx, log, after)
 	if err != nil {
 		return err
 	}
-	defer source.close()
-	return source.readUntil(ctx, limit, next)
+	defer source.Close()
+	return source.ReadUntil(ctx, limit, next)
 }
 
-// readPrepares passes the Prepare entries at the ascending lsns to next.
-func readPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next messageHandler) error {
+// ReadPrepares passes the Prepare entries at the ascending lsns to next.
+func ReadPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next MessageHandler) error {
 	for len(lsns) > 0 {
 		count := 1
 		for count < len(lsns) && lsns[count]-lsns[count-1] <= changelog.MaxScanDistance {
@@ -163,14 +163,14 @@ func readPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next messag
 	return nil
 }
 
-func readNearbyPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next messageHandler) error {
-	source, err := openCursor(ctx, log, lsns[0])
+func readNearbyPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next MessageHandler) error {
+	source, err := OpenCursor(ctx, log, lsns[0])
 	if err != nil {
 		return err
 	}
-	defer source.close()
+	defer source.Close()
 	var endLSN pg.LSN // of the last Prepare entry, once that has begun
-	selectPrepares := newSelector(func(header *entry.Header) bool {
+	selectPrepares := NewSelector(func(header *entry.Header) bool {
 		if header.Kind != entry.Prepare || header.LSN != lsns[0] {
 			return false
 		}
@@ -185,7 +185,7 @@ func readNearbyPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next 
 		if endLSN == 0 && source.position > lsns[0] {
 			return fmt.Errorf("the change log has no Prepare entry at %s", lsns[0])
 		}
-		messages, err := source.read(ctx, noLimit)
+		messages, err := source.read(ctx, NoLimit)
 		if err == nil {
 			err = selectPrepares(messages)
 		}

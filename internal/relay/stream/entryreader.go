@@ -14,32 +14,32 @@ import (
 	"pgfanout/internal/relay/toast"
 )
 
-// entryReader implements publication.EntryReader.
-type entryReader struct {
+// EntryReader implements publication.EntryReader.
+type EntryReader struct {
 	ctx    context.Context
 	log    logSource
-	output messageHandler
+	output MessageHandler
 
 	toastValues   *toast.Values
 	beginLargeRow LargeRowHook // may be nil
 	logger        *slog.Logger
 }
 
-func (o *Options) newEntryReader(ctx context.Context, output messageHandler) entryReader {
-	return entryReader{ctx: ctx, log: logSource{Log: o.Log}, output: output, toastValues: o.ToastValues, beginLargeRow: o.BeginLargeRow, logger: o.Logger}
+func (o *Options) NewEntryReader(ctx context.Context, output MessageHandler) EntryReader {
+	return EntryReader{ctx: ctx, log: logSource{Log: o.Log}, output: output, toastValues: o.ToastValues, beginLargeRow: o.BeginLargeRow, logger: o.Logger}
 }
 
-// connectFilter completes a filter whose output, which it passes to output, is for an applier.
-func (o *Options) connectFilter(ctx context.Context, filter *publication.Filter, output messageHandler) {
-	filter.EntryReader = o.newEntryReader(ctx, output)
+// ConnectFilter completes a filter whose output, which it passes to output, is for an applier.
+func (o *Options) ConnectFilter(ctx context.Context, filter *publication.Filter, output MessageHandler) {
+	filter.EntryReader = o.NewEntryReader(ctx, output)
 	filter.KeepsPartitions = o.KeepsPartitions
 	filter.GetLatestState = o.Log.GetState
 }
 
-func (r entryReader) ReadContents(header entry.Header, visit func(entry.Message) error) error {
-	contents := newUnwrapper(func(messages []byte) error { return entry.ForEachMessage(messages, visit) })
+func (r EntryReader) ReadContents(header entry.Header, visit func(entry.Message) error) error {
+	contents := NewUnwrapper(func(messages []byte) error { return entry.ForEachMessage(messages, visit) })
 	var prepareLSNs []pg.LSN
-	err := readRange(r.ctx, r.log, header.LSN, header.EndLSN, newSelector(func(stored *entry.Header) bool {
+	err := ReadRange(r.ctx, r.log, header.LSN, header.EndLSN, NewSelector(func(stored *entry.Header) bool {
 		if stored.IsVerdict() {
 			prepareLSNs = append(prepareLSNs, stored.PrepareLSN)
 		}
@@ -48,19 +48,19 @@ func (r entryReader) ReadContents(header entry.Header, visit func(entry.Message)
 	if err != nil {
 		return err
 	}
-	if err = readPrepares(r.ctx, r.log, prepareLSNs, contents); errors.Is(err, changelog.ErrBelowFloor) {
+	if err = ReadPrepares(r.ctx, r.log, prepareLSNs, contents); errors.Is(err, changelog.ErrBelowFloor) {
 		return errors.Join(err, publication.ErrMissingRows)
 	}
 	return err
 }
 
-func (r entryReader) WaitForVerdict(prepareLSN pg.LSN) bool {
+func (r EntryReader) WaitForVerdict(prepareLSN pg.LSN) bool {
 	const pollInterval, timeout = 10 * time.Millisecond, 2 * time.Second
 	task.Poll(r.ctx, pollInterval, timeout, func() bool { return r.log.HasVerdict(prepareLSN) })
 	return r.log.HasVerdict(prepareLSN)
 }
 
-func (r entryReader) FlushOutput(dst []byte) ([]byte, error) {
+func (r EntryReader) FlushOutput(dst []byte) ([]byte, error) {
 	if len(dst) < outputBufferSize {
 		return dst, nil
 	}

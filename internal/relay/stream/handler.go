@@ -5,11 +5,11 @@ import (
 	"pgfanout/internal/publication"
 )
 
-// messageHandler consumes whole messages, which are valid only during the call.
-type messageHandler func(messages []byte) error
+// MessageHandler consumes whole messages, which are valid only during the call.
+type MessageHandler func(messages []byte) error
 
-// newTransform returns a messageHandler that passes the output of transform, if there is any, to next.
-func newTransform(transform func(dst, messages []byte) ([]byte, error), next messageHandler) messageHandler {
+// NewTransform returns a MessageHandler that passes the output of transform, if there is any, to next.
+func NewTransform(transform func(dst, messages []byte) ([]byte, error), next MessageHandler) MessageHandler {
 	var buffer []byte
 	return func(messages []byte) error {
 		output, err := transform(buffer[:0], messages)
@@ -26,14 +26,14 @@ func newTransform(transform func(dst, messages []byte) ([]byte, error), next mes
 // maxRetainedBufferSize prevents one large row from enlarging a buffer permanently.
 const maxRetainedBufferSize = 1 << 20
 
-// newFilterHandler returns a messageHandler that converts log messages to a subscription's messages.
-func newFilterHandler(filter *publication.Filter, next messageHandler) messageHandler {
-	return newTransform(filter.Process, next)
+// NewFilterHandler returns a MessageHandler that converts log messages to a subscription's messages.
+func NewFilterHandler(filter *publication.Filter, next MessageHandler) MessageHandler {
+	return NewTransform(filter.Process, next)
 }
 
-// newMessageConverter returns a messageHandler that passes what appendMessage appends for each message.
-func newMessageConverter(appendMessage func(dst []byte, message entry.Message) ([]byte, error), next messageHandler) messageHandler {
-	return newTransform(func(dst, messages []byte) ([]byte, error) {
+// NewMessageConverter returns a MessageHandler that passes what appendMessage appends for each message.
+func NewMessageConverter(appendMessage func(dst []byte, message entry.Message) ([]byte, error), next MessageHandler) MessageHandler {
+	return NewTransform(func(dst, messages []byte) ([]byte, error) {
 		err := entry.ForEachMessage(messages, func(message entry.Message) (err error) {
 			dst, err = appendMessage(dst, message)
 			return err
@@ -42,9 +42,9 @@ func newMessageConverter(appendMessage func(dst []byte, message entry.Message) (
 	}, next)
 }
 
-// newMessageFilter returns a messageHandler that passes the messages for which isSelected returns true.
-func newMessageFilter(isSelected func(entry.Message) (bool, error), next messageHandler) messageHandler {
-	return newMessageConverter(func(dst []byte, message entry.Message) ([]byte, error) {
+// NewMessageFilter returns a MessageHandler that passes the messages for which isSelected returns true.
+func NewMessageFilter(isSelected func(entry.Message) (bool, error), next MessageHandler) MessageHandler {
+	return NewMessageConverter(func(dst []byte, message entry.Message) ([]byte, error) {
 		shouldPass, err := isSelected(message)
 		if shouldPass {
 			dst = append(dst, message...)
@@ -53,12 +53,12 @@ func newMessageFilter(isSelected func(entry.Message) (bool, error), next message
 	}, next)
 }
 
-// newSelector returns a messageHandler that passes the entries for which isSelected returns true, and the
+// NewSelector returns a MessageHandler that passes the entries for which isSelected returns true, and the
 // Table messages of all other entries, to which later rows may refer.
-func newSelector(isSelected func(*entry.Header) bool, next messageHandler) messageHandler {
+func NewSelector(isSelected func(*entry.Header) bool, next MessageHandler) MessageHandler {
 	var header entry.Header
 	isPassing := false
-	return newMessageFilter(func(message entry.Message) (bool, error) {
+	return NewMessageFilter(func(message entry.Message) (bool, error) {
 		if message.GetKind() == entry.MessageBegin {
 			if err := entry.ParseBegin(message, &header); err != nil {
 				return false, err
@@ -69,41 +69,41 @@ func newSelector(isSelected func(*entry.Header) bool, next messageHandler) messa
 	}, next)
 }
 
-// newUnwrapper returns a messageHandler that removes Begin and End messages, so that the contents of entries
+// NewUnwrapper returns a MessageHandler that removes Begin and End messages, so that the contents of entries
 // become part of an enclosing entry.
-func newUnwrapper(next messageHandler) messageHandler {
-	return newMessageFilter(func(message entry.Message) (bool, error) {
+func NewUnwrapper(next MessageHandler) MessageHandler {
+	return NewMessageFilter(func(message entry.Message) (bool, error) {
 		return message.GetKind() != entry.MessageBegin && message.GetKind() != entry.MessageEnd, nil
 	}, next)
 }
 
-// outputBufferSize is the size up to which an outputBuffer collects messages.
+// outputBufferSize is the size up to which an OutputBuffer collects messages.
 const outputBufferSize = 256 << 10
 
-// outputBuffer collects small writes for the next messageHandler.
-type outputBuffer struct {
-	next     messageHandler
-	messages []byte
+// OutputBuffer collects small writes for the next MessageHandler.
+type OutputBuffer struct {
+	Next     MessageHandler
+	Messages []byte
 }
 
-func (b *outputBuffer) write(messages []byte) error {
-	if len(b.messages)+len(messages) > outputBufferSize {
-		if err := b.flush(); err != nil {
+func (b *OutputBuffer) Write(messages []byte) error {
+	if len(b.Messages)+len(messages) > outputBufferSize {
+		if err := b.Flush(); err != nil {
 			return err
 		}
 	}
 	if len(messages) > outputBufferSize {
-		return b.next(messages)
+		return b.Next(messages)
 	}
-	b.messages = append(b.messages, messages...)
+	b.Messages = append(b.Messages, messages...)
 	return nil
 }
 
-func (b *outputBuffer) flush() error {
-	messages := b.messages
+func (b *OutputBuffer) Flush() error {
+	messages := b.Messages
 	if len(messages) == 0 {
 		return nil
 	}
-	b.messages = messages[:0]
-	return b.next(messages)
+	b.Messages = messages[:0]
+	return b.Next(messages)
 }

@@ -33,10 +33,10 @@ func SkipHeartbeats(ctx context.Context, options Options, limit pg.LSN) (pg.LSN,
 	if options.IsPaused() {
 		options.PendingCopies = slices.DeleteFunc(slices.Clone(options.PendingCopies), func(pending entry.PendingCopy) bool { return pending.Mode != entry.CopyModeOmit })
 	}
-	err := options.sendEntries(ctx, limit)
+	err := options.SendEntries(ctx, limit)
 	if errors.Is(err, errTransactionFound) {
 		return max(header.LSN, options.Position), nil
 	}
-	options.reportCorruption(err)
+	options.ReportCorruption(err)
 	return limit, err
 }

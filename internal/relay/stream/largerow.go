@@ -17,7 +17,7 @@ type logSource struct {
 	keepsRowBlocks bool         // see changelog.Reader.KeepRowBlocks
 }
 
-func (o *Options) getLogSource() logSource {
+func (o *Options) GetLogSource() logSource {
 	return logSource{Log: o.Log, beginLargeRow: o.BeginLargeRow}
 }
 
@@ -50,6 +50,6 @@ func (s *largeRowScope) endRow() error {
 // releaseBuffer drops the reader's last buffer.
 func (c *cursor) releaseBuffer() error {
 	c.unread = nil
-	c.reader.ReleaseResult()
+	c.Reader.ReleaseResult()
 	return c.largeRow.endRow()
 }

@@ -59,7 +59,7 @@ func (g *publicationGuard) checkPosition(ctx context.Context, filter *publicatio
 		}
 		switch cause := g.checkLatestState(); {
 		case cause != nil && g.endLSN != 0 && position >= g.endLSN:
-			return newCopyPlanner(g.Options).newBlockedError(cause)
+			return NewBlockedError(g.Log, cause)
 		case cause == nil || position < endLSN:
 			return nil
 		}

@@ -37,7 +37,7 @@ func SendPreview(ctx context.Context, options Options, preview *decode.Preview, 
 			return err
 		}
 		if state := options.Log.GetState(); filter == nil || filter.GetState().GetLogged() != state {
-			filter = publication.NewFilter(options.Publications, options.viewState(state), nil)
+			filter = publication.NewFilter(options.Publications, options.ViewState(state), nil)
 			filter.SetRowBlockHandler(filterRows)
 		}
 		if output, err = filter.Process(output[:0], encodePreviewEntry(block, index)); err == nil && len(output) > 0 {

@@ -26,7 +26,7 @@ func (o *Options) ListCopyablePrepares(ctx context.Context) (lsns []pg.LSN, err 
 		endLSN = max(endLSN, staged.Snapshot.End.LSN)
 	}
 	hasSchemaChange := false
-	err = readRange(ctx, logSource{Log: o.Log, keepsRowBlocks: true}, o.Position, endLSN, newSelector(func(header *entry.Header) bool {
+	err = ReadRange(ctx, logSource{Log: o.Log, keepsRowBlocks: true}, o.Position, endLSN, NewSelector(func(header *entry.Header) bool {
 		if _, isResent := slices.BinarySearch(o.PreparesToResend, header.PrepareLSN); isResent && header.IsVerdict() {
 			lsns = append(lsns, header.PrepareLSN)
 		}

@@ -24,11 +24,11 @@ func ListRenames(ctx context.Context, log *changelog.Log, publications []string,
 	for _, table := range publication.ListNamedTables(state, targets) {
 		unrenamed[table.OID] = table
 	}
-	source, err := openCursor(ctx, logSource{Log: log, keepsRowBlocks: true}, max(request.LSN, request.ResumeLSN))
+	source, err := OpenCursor(ctx, logSource{Log: log, keepsRowBlocks: true}, max(request.LSN, request.ResumeLSN))
 	if err != nil {
 		return protocol.Renames{}, err
 	}
-	defer source.close()
+	defer source.Close()
 	var renames protocol.Renames
 	for {
 		messages, err := source.read(ctx, request.EndLSN)

@@ -18,7 +18,7 @@ type deliveryHistory struct {
 	ctx            context.Context
 	options        *Options
 	endLSN         pg.LSN // of the filter's state
-	positions      map[pg.OID]protocol.TablePosition
+	Positions      map[pg.OID]protocol.TablePosition
 	positionStates map[pg.LSN]*schema.State
 
 	// Nearby Prepare entries share one read of the log unless the slice may have changed between them.
@@ -26,16 +26,16 @@ type deliveryHistory struct {
 	stableStartLSN, stableEndLSN pg.LSN // between which preparedState has the publications that are in force
 }
 
-func (o *Options) newDeliveryHistory(ctx context.Context, endLSN pg.LSN) *deliveryHistory {
-	h := &deliveryHistory{ctx: ctx, options: o, endLSN: endLSN, positions: map[pg.OID]protocol.TablePosition{}, positionStates: map[pg.LSN]*schema.State{}}
+func (o *Options) NewDeliveryHistory(ctx context.Context, endLSN pg.LSN) *deliveryHistory {
+	h := &deliveryHistory{ctx: ctx, options: o, endLSN: endLSN, Positions: map[pg.OID]protocol.TablePosition{}, positionStates: map[pg.LSN]*schema.State{}}
 	for _, position := range o.TablePositions {
-		h.positions[position.OID] = position
+		h.Positions[position.OID] = position
 	}
 	return h
 }
 
 func (h *deliveryHistory) ReadDeliveredState(prepareLSN pg.LSN, target pg.OID) (*schema.State, error) {
-	if copyLSN := h.positions[target].CopyLSN; copyLSN > prepareLSN {
+	if copyLSN := h.Positions[target].CopyLSN; copyLSN > prepareLSN {
 		return h.readState(copyLSN)
 	}
 	if h.stableStartLSN <= prepareLSN && prepareLSN <= h.stableEndLSN {
@@ -52,7 +52,7 @@ func (h *deliveryHistory) ReadDeliveredState(prepareLSN pg.LSN, target pg.OID) (
 }
 
 func (h *deliveryHistory) ReadSliceRemoval(prepareLSN pg.LSN, target pg.OID) (publication.SliceRemoval, error) {
-	position := h.positions[target]
+	position := h.Positions[target]
 	if position.SliceRemovalLSN <= prepareLSN {
 		return publication.SliceRemoval{}, nil
 	}
@@ -62,7 +62,7 @@ func (h *deliveryHistory) ReadSliceRemoval(prepareLSN pg.LSN, target pg.OID) (pu
 		IsParent: position.IsParent, RetiredLeaves: position.RetiredLeaves, HasLayout: position.HasLayout, AttachedTables: position.AttachedTables,
 	}
 	if err == nil && position.StoredLSN != 0 {
-		sliceRemoval.StoredState, err = h.readRetainedState(position.StoredLSN)
+		sliceRemoval.StoredState, err = h.ReadRetainedState(position.StoredLSN)
 	}
 	return sliceRemoval, err
 }
@@ -73,8 +73,8 @@ func (h *deliveryHistory) VisitTableVersions(table pg.OID, startLSN, endLSN pg.L
 	})
 }
 
-// readRetainedState returns nil if the log no longer has lsn.
-func (h *deliveryHistory) readRetainedState(lsn pg.LSN) (*schema.State, error) {
+// ReadRetainedState returns nil if the log no longer has lsn.
+func (h *deliveryHistory) ReadRetainedState(lsn pg.LSN) (*schema.State, error) {
 	state, err := h.readState(lsn)
 	if errors.Is(err, changelog.ErrBelowFloor) {
 		err = nil
@@ -84,7 +84,7 @@ func (h *deliveryHistory) readRetainedState(lsn pg.LSN) (*schema.State, error) {
 
 func (h *deliveryHistory) readState(lsn pg.LSN) (_ *schema.State, err error) {
 	if lsn = min(lsn, h.endLSN); h.positionStates[lsn] == nil {
-		h.positionStates[lsn], err = h.options.readState(h.ctx, lsn)
+		h.positionStates[lsn], err = h.options.ReadState(h.ctx, lsn)
 	}
 	return h.positionStates[lsn], err
 }

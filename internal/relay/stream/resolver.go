@@ -29,13 +29,13 @@ const (
 type resolver struct {
 	ctx           context.Context
 	log           logSource
-	output        outputBuffer
+	output        OutputBuffer
 	maxOutputSize int
 	retention     *prepareRetention // nil if the heartbeats reach no applier
-	// canCopyAnyTable makes a verdict without a ChangedTables message stand for changes of all tables.
-	canCopyAnyTable bool
+	// CanCopyAnyTable makes a verdict without a ChangedTables message stand for changes of all tables.
+	CanCopyAnyTable bool
 
-	header         entry.Header  // of the open entry
+	Header         entry.Header  // of the open entry
 	changedTables  []byte        // its ChangedTables message; empty if it has none
 	rejectingState *schema.State // of a verdict's Prepare entry; see prepareRetention
 
@@ -49,28 +49,28 @@ type resolver struct {
 	rereadTables map[[sha256.Size]byte]bool
 }
 
-func newResolver(ctx context.Context, log logSource, next messageHandler) messageHandler {
-	return buildResolver(ctx, log, next).processMessages
+func NewResolver(ctx context.Context, log logSource, next MessageHandler) MessageHandler {
+	return BuildResolver(ctx, log, next).ProcessMessages
 }
 
-func buildResolver(ctx context.Context, log logSource, next messageHandler) *resolver {
-	return &resolver{ctx: ctx, log: log, output: outputBuffer{next: next}, cache: map[pg.LSN][]byte{}, rereadTables: map[[sha256.Size]byte]bool{}}
+func BuildResolver(ctx context.Context, log logSource, next MessageHandler) *resolver {
+	return &resolver{ctx: ctx, log: log, output: OutputBuffer{Next: next}, cache: map[pg.LSN][]byte{}, rereadTables: map[[sha256.Size]byte]bool{}}
 }
 
-// newOnePhaseHandler returns a messageHandler that converts the log to the stream of a subscription without two-phase commit.
-func (o *Options) newOnePhaseHandler(ctx context.Context, log logSource, filter *publication.Filter, next messageHandler) messageHandler {
-	r := buildResolver(ctx, log, newSkippingFilterHandler(ctx, log, filter, next))
+// newOnePhaseHandler returns a MessageHandler that converts the log to the stream of a subscription without two-phase commit.
+func (o *Options) newOnePhaseHandler(ctx context.Context, log logSource, filter *publication.Filter, next MessageHandler) MessageHandler {
+	r := BuildResolver(ctx, log, newSkippingFilterHandler(ctx, log, filter, next))
 	r.retention = &prepareRetention{log: log, publications: o.Publications, relay: o.Relay, filter: filter, rejectingStates: map[pg.LSN]*schema.State{}}
-	filter.CanCopyMissingRows = func() bool { return !o.Relay.MayPeerHave(r.header.PrepareLSN) }
-	return r.processMessages
+	filter.CanCopyMissingRows = func() bool { return !o.Relay.MayPeerHave(r.Header.PrepareLSN) }
+	return r.ProcessMessages
 }
 
-func (r *resolver) processMessages(messages []byte) error {
+func (r *resolver) ProcessMessages(messages []byte) error {
 	r.maxOutputSize = r.log.GetReaderShare(totalBufferSize) / 2
 	if err := entry.ForEachMessage(messages, r.processMessage); err != nil {
 		return err
 	}
-	return r.output.flush()
+	return r.output.Flush()
 }
 
 func (r *resolver) processMessage(message entry.Message) error {
@@ -83,20 +83,20 @@ func (r *resolver) processMessage(message entry.Message) error {
 		clear(r.rereadTables)
 		r.cachedSize = 0
 	case entry.MessageBegin:
-		if err := entry.ParseBegin(message, &r.header); err != nil {
+		if err := entry.ParseBegin(message, &r.Header); err != nil {
 			return err
 		}
 		r.changedTables = r.changedTables[:0]
-		if r.header.IsVerdict() && r.retention != nil {
-			r.rejectingState = r.retention.rejectingStates[r.header.PrepareLSN]
-			delete(r.retention.rejectingStates, r.header.PrepareLSN)
+		if r.Header.IsVerdict() && r.retention != nil {
+			r.rejectingState = r.retention.rejectingStates[r.Header.PrepareLSN]
+			delete(r.retention.rejectingStates, r.Header.PrepareLSN)
 		}
-		if r.header.Kind == entry.Heartbeat && r.retention != nil && r.retention.isLimited(&r.header) {
-			if err := r.output.flush(); err != nil {
+		if r.Header.Kind == entry.Heartbeat && r.retention != nil && r.retention.isLimited(&r.Header) {
+			if err := r.output.Flush(); err != nil {
 				return err
 			}
-			r.header.PrepareLSN = r.retention.findRetainedLSN(r.ctx, &r.header)
-			message = entry.AppendBegin(nil, &r.header)
+			r.Header.PrepareLSN = r.retention.findRetainedLSN(r.ctx, &r.Header)
+			message = entry.AppendBegin(nil, &r.Header)
 		}
 	case entry.MessageChangedTables:
 		r.changedTables = append(r.changedTables, message...)
@@ -105,17 +105,17 @@ func (r *resolver) processMessage(message entry.Message) error {
 	}
 
 	switch {
-	case r.header.Kind == entry.Prepare:
+	case r.Header.Kind == entry.Prepare:
 		r.cacheMessage(message)
 		return nil
-	case r.header.Kind == entry.RollbackPrepared:
-		r.takeContents(r.header.PrepareLSN)
+	case r.Header.Kind == entry.RollbackPrepared:
+		r.takeContents(r.Header.PrepareLSN)
 		return nil
-	case r.header.Kind == entry.CommitPrepared && kind == entry.MessageBegin:
-		commit := r.header
+	case r.Header.Kind == entry.CommitPrepared && kind == entry.MessageBegin:
+		commit := r.Header
 		commit.Kind = entry.Commit
-		return r.output.write(entry.AppendBegin(nil, &commit))
-	case r.header.Kind == entry.CommitPrepared && kind == entry.MessageEnd:
+		return r.output.Write(entry.AppendBegin(nil, &commit))
+	case r.Header.Kind == entry.CommitPrepared && kind == entry.MessageEnd:
 		if err := r.writePreparedContents(); err != nil {
 			return err
 		}
@@ -132,7 +132,7 @@ func (r *resolver) cacheMessage(message entry.Message) {
 		r.contents = nil
 		r.isCacheable = false
 	case kind == entry.MessageEnd:
-		r.cache[r.header.LSN] = r.contents
+		r.cache[r.Header.LSN] = r.contents
 		r.cachedSize += len(r.contents) + cacheEntryOverhead
 	default:
 		r.contents = append(r.contents, message...)
@@ -148,29 +148,29 @@ func (r *resolver) takeContents(prepareLSN pg.LSN) (contents []byte, isCached bo
 }
 
 func (r *resolver) writePreparedContents() error {
-	if contents, isCached := r.takeContents(r.header.PrepareLSN); isCached {
+	if contents, isCached := r.takeContents(r.Header.PrepareLSN); isCached {
 		return entry.ForEachMessage(contents, r.writeMessage)
 	}
-	if r.header.PrepareLSN == 0 {
-		return fmt.Errorf("the PREPARE of the transaction that commits at %s precedes the change log", r.header.LSN)
+	if r.Header.PrepareLSN == 0 {
+		return fmt.Errorf("the PREPARE of the transaction that commits at %s precedes the change log", r.Header.LSN)
 	}
 	if r.rejectingState != nil && len(r.changedTables) > 0 {
 		tables, err := entry.ParseChangedTables(r.changedTables)
-		if err = errors.Join(err, r.output.flush()); err != nil || r.retention.filter.HasSameRules(r.rejectingState, tables) {
+		if err = errors.Join(err, r.output.Flush()); err != nil || r.retention.filter.HasSameRules(r.rejectingState, tables) {
 			return err
 		}
 	}
-	err := readPrepares(r.ctx, r.log, []pg.LSN{r.header.PrepareLSN}, newUnwrapper(newMessageFilter(r.isNewMessage, func(messages []byte) error {
+	err := ReadPrepares(r.ctx, r.log, []pg.LSN{r.Header.PrepareLSN}, NewUnwrapper(NewMessageFilter(r.isNewMessage, func(messages []byte) error {
 		return entry.ForEachMessage(messages, r.writeMessage)
 	})))
-	if len(r.changedTables) == 0 && r.canCopyAnyTable {
+	if len(r.changedTables) == 0 && r.CanCopyAnyTable {
 		r.changedTables = entry.AppendChangedTables(r.changedTables, entry.ChangedTables{0})
 	}
 	if !errors.Is(err, changelog.ErrBelowFloor) || len(r.changedTables) == 0 {
 		return err
 	}
-	r.output.messages = append(r.output.messages, r.changedTables...)
-	if filterErr := r.output.flush(); !errors.Is(filterErr, publication.ErrMissingRows) {
+	r.output.Messages = append(r.output.Messages, r.changedTables...)
+	if filterErr := r.output.Flush(); !errors.Is(filterErr, publication.ErrMissingRows) {
 		return filterErr
 	}
 	return err
@@ -178,15 +178,15 @@ func (r *resolver) writePreparedContents() error {
 
 // writeMessage keeps the output within the stream's share of memory.
 func (r *resolver) writeMessage(message entry.Message) error {
-	if len(r.output.messages)+len(message) > r.maxOutputSize {
-		if err := r.output.flush(); err != nil {
+	if len(r.output.Messages)+len(message) > r.maxOutputSize {
+		if err := r.output.Flush(); err != nil {
 			return err
 		}
 	}
 	if len(message) > r.maxOutputSize {
-		return r.output.next(message)
+		return r.output.Next(message)
 	}
-	return r.output.write(message)
+	return r.output.Write(message)
 }
 
 // isNewMessage spares the filter from parsing all descriptors in force after each reread.

@@ -73,10 +73,10 @@ var errMayChangeSlice = errors.New("the entry may change the slice")
 
 // rejectsAllRows reports whether the Prepare entry at lsn is readable, has only rows, and would have no output if it committed now.
 func (p *prepareRetention) rejectsAllRows(ctx context.Context, lsn pg.LSN) bool {
-	filterRows := newFilterHandler(publication.NewFilter(p.publications, p.filter.GetState(), nil), func([]byte) error { return errMayChangeSlice })
+	filterRows := NewFilterHandler(publication.NewFilter(p.publications, p.filter.GetState(), nil), func([]byte) error { return errMayChangeSlice })
 	log := p.log
 	log.keepsRowBlocks = false
-	return readPrepares(ctx, log, []pg.LSN{lsn}, func(messages []byte) error {
+	return ReadPrepares(ctx, log, []pg.LSN{lsn}, func(messages []byte) error {
 		return entry.ForEachMessage(messages, func(message entry.Message) error {
 			switch kind := message.GetKind(); {
 			case kind == entry.MessageBegin:

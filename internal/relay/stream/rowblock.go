@@ -18,9 +18,9 @@ const (
 	minRetainedBufferSize = 32 << 10
 )
 
-// newSkippingFilterHandler is newFilterHandler for a source that keeps RowBlock messages. It reads only the
+// newSkippingFilterHandler is NewFilterHandler for a source that keeps RowBlock messages. It reads only the
 // blocks that have a table of the slice, and keeps the filter within its share of the relay's memory.
-func newSkippingFilterHandler(ctx context.Context, log logSource, filter *publication.Filter, next messageHandler) messageHandler {
+func newSkippingFilterHandler(ctx context.Context, log logSource, filter *publication.Filter, next MessageHandler) MessageHandler {
 	rows := log.NewRowReader()
 	var largeRow largeRowScope
 	rows.OnLargeRow = largeRow.wrapHook(ctx, log.beginLargeRow)

@@ -1,20 +1,5 @@
-// Package stream produces what one subscription receives: the filtered change log, and the copies of
-// the tables that join it.
-//
-// A copy has these steps. Every transaction below the oldest active LSN has ended.
-//
-//  1. Snapshot (snapshot.go). Retain the log from the oldest active LSN, and export a snapshot S. Its end L is
-//     the end of the log once that holds all WAL that existed when S was taken.
-//  2. Ranges (ranges.go). The applier reads block ranges of S in parallel and stages them.
-//  3. Refresh (changes.go). After an interruption, the remaining ranges are read in a later snapshot.
-//     A row that nobody has modified is still in its block, and the log has the keys of all others,
-//     which are read again. The staged rows then equal the later snapshot.
-//  4. Switch (copy.go). The stream has a Copy entry at L, in which the applier installs the staged
-//     rows. It continues with the tables' changes from the commits up to L that S lacks. A snapshot
-//     corresponds to no LSN, so those are selected by XID.
-//
-// Until the switch, the stream follows each table's entry.CopyMode. No step waits for an open or
-// prepared transaction, unless that holds an exclusive lock.
+// Package stream produces what one subscription receives: the change log, filtered by its publications. Package
+// copysource adds the copies of the tables that join it, from the cursors and message handlers of this package.
 package stream
 
 import (
@@ -85,44 +70,38 @@ func (o *Options) IsPaused() bool {
 	return o.Position == 0 || slices.ContainsFunc(o.PendingCopies, entry.PendingCopy.IsPaused)
 }
 
-// Run sends the stream until ctx is done or an error occurs. With Staged, its last entry is a Copy entry.
+// Run sends the stream until ctx is done or an error occurs. A paused stream sends nothing.
 // A *ReadError or *GapError means that the subscriber cannot continue from this log; a *protocol.Error
 // names a remedy.
-func Run(ctx context.Context, options Options) (err error) {
-	switch {
-	case len(options.Staged) > 0:
-		err = options.sendSwitch(ctx)
-	case options.IsPaused():
-	default:
-		err = options.sendEntries(ctx, noLimit)
-	}
-	if err == nil {
-		<-ctx.Done() // the applier disconnects once it has staged or committed the copy
+func Run(ctx context.Context, options Options) error {
+	if options.IsPaused() {
+		<-ctx.Done() // the applier disconnects once it has staged the copy
 		return ctx.Err()
 	}
-	options.reportCorruption(err)
+	err := options.SendEntries(ctx, NoLimit)
+	options.ReportCorruption(err)
 	return err
 }
 
-func (o *Options) reportCorruption(err error) {
+func (o *Options) ReportCorruption(err error) {
 	if errors.Is(err, changelog.ErrCorrupt) {
 		o.OnCorruption(err)
 	}
 }
 
-// sendEntries sends PreparesToResend, and then the entries after the position up to limit.
-func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
+// SendEntries sends PreparesToResend, and then the entries after the position up to limit.
+func (o *Options) SendEntries(ctx context.Context, limit pg.LSN) error {
 	if len(o.PreparesToResend) > 0 && o.PreparesToResend[0] < o.Log.GetFloor() {
 		return o.holdForDeletedPrepare(ctx, o.PreparesToResend[0])
 	}
-	log := o.getLogSource()
+	log := o.GetLogSource()
 	log.keepsRowBlocks = true
-	source, err := openCursor(ctx, log, o.Position)
+	source, err := OpenCursor(ctx, log, o.Position)
 	if err != nil {
 		return err
 	}
-	defer source.close()
-	filter, err := o.newFilter(ctx, o.viewState(source.reader.GetState()))
+	defer source.Close()
+	filter, err := o.newFilter(ctx, o.ViewState(source.Reader.GetState()))
 	if err != nil {
 		return err
 	}
@@ -131,20 +110,20 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	if !o.IsTwoPhase {
 		send, output = o.Send, o.newOnePhaseHandler(ctx, log, filter, o.Send)
 	}
-	o.connectFilter(ctx, filter, send)
-	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return o.readState(ctx, lsn) }
-	filter.SetDeliveryHistory(o.newDeliveryHistory(ctx, o.Position))
-	if err := readPrepares(ctx, log, o.PreparesToResend, output); err != nil {
+	o.ConnectFilter(ctx, filter, send)
+	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return o.ReadState(ctx, lsn) }
+	filter.SetDeliveryHistory(o.NewDeliveryHistory(ctx, o.Position))
+	if err := ReadPrepares(ctx, log, o.PreparesToResend, output); err != nil {
 		return err
 	}
 	filter.ReadEarlierState = nil
 	filter.SetDeliveryHistory(nil)
 	filter.VisitStates = o.newStateVisitor(ctx)
-	if limit != noLimit {
-		return source.readUntil(ctx, limit, output)
+	if limit != NoLimit {
+		return source.ReadUntil(ctx, limit, output)
 	}
 	guard := o.newPublicationGuard(filter)
-	return source.readUntil(ctx, limit, func(messages []byte) error {
+	return source.ReadUntil(ctx, limit, func(messages []byte) error {
 		if err := output(messages); err != nil {
 			return err
 		}
@@ -175,7 +154,7 @@ func (o *Options) newFilter(ctx context.Context, state *schema.State) (*publicat
 			continue
 		}
 		if earlierStates[pending.LSN] == nil {
-			earlierState, err := o.readState(ctx, pending.LSN)
+			earlierState, err := o.ReadState(ctx, pending.LSN)
 			if err != nil {
 				return nil, err
 			}
@@ -187,17 +166,17 @@ func (o *Options) newFilter(ctx context.Context, state *schema.State) (*publicat
 	return filter, nil
 }
 
-// viewState converts a state of the log to the subscription's. Every filter and slice of a stream starts from its result.
-func (o *Options) viewState(state *schema.State) *schema.State {
+// ViewState converts a state of the log to the subscription's. Every filter and slice of a stream starts from its result.
+func (o *Options) ViewState(state *schema.State) *schema.State {
 	return publication.ViewState(state, o.Publications, o.KeepsPartitions)
 }
 
-// readState returns the subscription's schema after the entries that end at or below lsn.
-func (o *Options) readState(ctx context.Context, lsn pg.LSN) (*schema.State, error) {
-	source, err := openCursor(ctx, logSource{Log: o.Log}, lsn)
+// ReadState returns the subscription's schema after the entries that end at or below lsn.
+func (o *Options) ReadState(ctx context.Context, lsn pg.LSN) (*schema.State, error) {
+	source, err := OpenCursor(ctx, logSource{Log: o.Log}, lsn)
 	if err != nil {
 		return nil, err
 	}
-	defer source.close()
-	return o.viewState(source.reader.GetState()), nil
+	defer source.Close()
+	return o.ViewState(source.Reader.GetState()), nil
 }

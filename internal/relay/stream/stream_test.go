@@ -128,22 +128,8 @@ func TestStreamEntries(t *testing.T) {
 }
 
 func TestReadPreparesRefusesOtherEntries(t *testing.T) {
-	err := readPrepares(t.Context(), logSource{Log: createLog(t)}, []pg.LSN{140}, func([]byte) error { return nil })
+	err := ReadPrepares(t.Context(), logSource{Log: createLog(t)}, []pg.LSN{140}, func([]byte) error { return nil })
 	if err == nil || !strings.Contains(err.Error(), "no Prepare entry") {
 		t.Errorf("expected an error for a Commit entry, actual %v", err)
 	}
-}
-
-func FuzzRowWriter(f *testing.F) {
-	f.Add([]byte("\x00\x01\x00\x00\x00\x02ab\x00\x01\xff\xff\xff\xff" + pg.CopyTrailer))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		writer := newRowWriter(itemTable, itemState.Database.MajorVersion, func(message []byte) error {
-			row, err := entry.ParseRow(message)
-			if err = errors.Join(err, row.New.Split(make([]entry.Value, 1))); err != nil {
-				t.Errorf("converted row %q: %v", message, err)
-			}
-			return nil
-		})
-		_, _ = writer.Write(append([]byte(pg.CopyHeader), data...)) // any input may be refused
-	})
 }

@@ -18,7 +18,7 @@ func resolveSliceAt(ctx context.Context, log *changelog.Log, publications []stri
 	if err != nil {
 		return nil, nil, err
 	}
-	state, err := (&Options{Log: log, Publications: encodedPublications, KeepsPartitions: keepsPartitions}).readState(ctx, lsn)
+	state, err := (&Options{Log: log, Publications: encodedPublications, KeepsPartitions: keepsPartitions}).ReadState(ctx, lsn)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -33,12 +33,12 @@ func (o *Options) visitStates(ctx context.Context, startLSN, endLSN pg.LSN, visi
 }
 
 func (o *Options) visitSelectedStates(ctx context.Context, startLSN, endLSN pg.LSN, visit func(*schema.State), isSelected func(*schema.State, *schema.Change) bool) error {
-	source, err := openCursor(ctx, logSource{Log: o.Log, keepsRowBlocks: true}, startLSN)
+	source, err := OpenCursor(ctx, logSource{Log: o.Log, keepsRowBlocks: true}, startLSN)
 	if err != nil {
 		return err
 	}
-	defer source.close()
-	state := o.viewState(source.reader.GetState())
+	defer source.Close()
+	state := o.ViewState(source.Reader.GetState())
 	visit(state)
 	visitMessage := func(message entry.Message) error {
 		if message.GetKind() != entry.MessageSchema {
@@ -54,7 +54,7 @@ func (o *Options) visitSelectedStates(ctx context.Context, startLSN, endLSN pg.L
 		}
 		return nil
 	}
-	return source.readUntil(ctx, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, visitMessage) })
+	return source.ReadUntil(ctx, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, visitMessage) })
 }
 
 // twoPhaseEditor edits the output of a filter in place. It removes the empty verdicts of transactions that the
@@ -69,7 +69,7 @@ type twoPhaseEditor struct {
 	heldBegin        []byte                   // of a verdict that is not awaited, if the last buffer ended with it
 }
 
-func (o *Options) newTwoPhaseHandler(next messageHandler) messageHandler {
+func (o *Options) newTwoPhaseHandler(next MessageHandler) MessageHandler {
 	editor := &twoPhaseEditor{
 		isResolved: o.Log.HasVerdict, marksAllResolved: o.MarksAllResolved, isAwaited: map[pg.LSN]bool{}, unmarkedBegins: map[pg.LSN]entry.Message{},
 	}

@@ -3,7 +3,7 @@
 # Trigger: Copy 8 tables that each have two rows of 100 MiB.
 # Expected: the relay stays below 712 MiB, and the applier below 456 MiB.
 # Actual: both exceed their bounds.
-# Cause: internal/relay/stream/rows.go and ranges.go read the rows of all ranges at once, outside the budget for large rows; the applier loads them
+# Cause: internal/relay/copysource/rows.go and ranges.go read the rows of all ranges at once, outside the budget for large rows; the applier loads them
 #   likewise.
 . "$(dirname "$0")/../lib.sh"
 start_servers

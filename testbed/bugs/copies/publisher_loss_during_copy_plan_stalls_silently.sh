@@ -4,7 +4,7 @@
 #   CONTROL=1 stops only the server, so the connections are reset.
 # Effect: the relay follows the new primary, but the subscription stays `copying` without an error (a paused stream applies nothing), until
 #   TCP gives up after about 15 minutes.
-# Cause: TakeSnapshot (internal/relay/stream/snapshot.go) limits only exportSnapshot. planTables has no timeout, and ends
+# Cause: TakeSnapshot (internal/relay/copysource/snapshot.go) limits only exportSnapshot. planTables has no timeout, and ends
 #   neither with the guard nor with a change of the primary. The applier reports no wait for the plan.
 . "$(dirname "$0")/../lib.sh"
 start_servers

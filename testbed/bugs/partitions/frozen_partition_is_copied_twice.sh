@@ -3,8 +3,8 @@
 # Trigger: the relay's role has SELECT on a keyless root only. Between a copy's snapshot and the moment at which the lagging relay reaches
 #   it, a transaction loads a new table with COPY FREEZE and attaches it. The control loads it without FREEZE.
 # Expected: each row arrives once. Actual: the partition's 100 rows arrive twice; the state is `streaming`, and `wait` exits with 0.
-# Cause: the scan through the root (internal/relay/stream/table.go:41) has the sources at the log's end, and frozen rows are visible to the
-#   earlier snapshot. internal/relay/stream/comparison.go:123 ignores PartitionsAdded, so the log's inserts are applied too.
+# Cause: the scan through the root (internal/relay/copysource/table.go:41) has the sources at the log's end, and frozen rows are visible to the
+#   earlier snapshot. internal/relay/copysource/comparison.go:123 ignores PartitionsAdded, so the log's inserts are applied too.
 . "$(dirname "$0")/../lib.sh"
 start_servers
 set_up_publisher "CREATE TABLE t (id int PRIMARY KEY)" "CREATE TABLE events (day int, id int) PARTITION BY LIST (day)" \

@@ -5,7 +5,7 @@
 # Expected: the applier continues on the other relay.
 # Actual: the slot is `lost`, because "a failover or a restore of the publisher erased" its position. The publisher had neither.
 # Cause: each upgraded relay adds its definitions to the first commit after its own restart (internal/decode/outcome.go:59), so each log has a
-#   Commit entry that the other lacks. A copy takes the log's last entry as its anchor, whatever the slice (internal/relay/stream/copy.go:83),
+#   Commit entry that the other lacks. A copy takes the log's last entry as its anchor, whatever the slice (internal/relay/copysource/copy.go:83),
 #   and internal/relay/position.go:66 treats a missing anchor as an erased history.
 . "$(dirname "$0")/../lib.sh"
 export PGCONNECT_TIMEOUT=10

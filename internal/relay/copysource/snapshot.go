@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/stream"
 )
 
 const (
@@ -38,7 +39,7 @@ type Snapshot struct {
 }
 
 // TakeSnapshot performs step 1. The caller closes the result.
-func TakeSnapshot(ctx context.Context, options Options, resources *CopyResources) (*Snapshot, error) {
+func TakeSnapshot(ctx context.Context, options stream.Options, resources *CopyResources) (*Snapshot, error) {
 	s := &Snapshot{planner: newCopyPlanner(&options), tables: map[schema.TableName]*copiedTable{}}
 	host, err := options.Relay.GetPrimary()
 	if err != nil {
@@ -168,7 +169,7 @@ func (s *Snapshot) planTables(ctx context.Context) error {
 	// An error of this step concerns the log after the subscriber's position, and so keeps its type.
 	selected, err := p.selectTargets(ctx, end.LSN)
 	if err != nil {
-		p.reportCorruption(err)
+		p.ReportCorruption(err)
 		return err
 	}
 	s.state = selected.state

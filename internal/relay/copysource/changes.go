@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"context"
@@ -146,7 +146,7 @@ func (r *rangeReader) sendChangedRows(ctx context.Context, keyColumns []int) err
 	var message []byte
 	err = changed.visitChunks(1, func(keys []string) error {
 		message = entry.FinishMessage(append(entry.StartRow(message[:0], entry.MessageDelete, table.ID), keys[0]...), 0)
-		return r.output.write(message)
+		return r.output.Write(message)
 	})
 	if err != nil {
 		return err
@@ -199,7 +199,7 @@ func (r *rangeReader) sendRowsByKey(ctx context.Context, extractor *keyExtractor
 		if _, isMatch := slices.BinarySearch(sortedKeys, string(key)); err != nil || !isMatch {
 			return err
 		}
-		return r.output.write(message)
+		return r.output.Write(message)
 	}
 	for _, scan := range r.table.scans {
 		if err := r.readRows(ctx, scan, condition, sendMatch); sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {

@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/stream"
 )
 
 // nameSet is a set of targets.
@@ -19,10 +20,10 @@ type nameSet map[schema.TableName]bool
 
 func (s nameSet) listNames() []schema.TableName { return slices.Collect(maps.Keys(s)) }
 
-// newAlteredCollector returns a messageHandler that adds the results of entry.ListAlteredTables, and passes all messages to next.
-func (s nameSet) newAlteredCollector(next messageHandler) messageHandler {
+// newAlteredCollector returns a MessageHandler that adds the results of entry.ListAlteredTables, and passes all messages to next.
+func (s nameSet) newAlteredCollector(next stream.MessageHandler) stream.MessageHandler {
 	names := map[schema.TableID]schema.TableName{}
-	return newMessageFilter(func(message entry.Message) (bool, error) {
+	return stream.NewMessageFilter(func(message entry.Message) (bool, error) {
 		if message.GetKind() == entry.MessageTable {
 			table, err := entry.ParseTable(message)
 			if err == nil {
@@ -59,17 +60,17 @@ type selection struct {
 
 // copyPlanner finds in the change log which tables a copy includes, and what their staged rows lack. It sends nothing.
 type copyPlanner struct {
-	*Options
+	*stream.Options
 	copyErrorClassifier
 }
 
-func newCopyPlanner(options *Options) *copyPlanner {
-	return &copyPlanner{Options: options, copyErrorClassifier: copyErrorClassifier{log: options.Log, observeError: options.reportCorruption}}
+func newCopyPlanner(options *stream.Options) *copyPlanner {
+	return &copyPlanner{Options: options, copyErrorClassifier: copyErrorClassifier{log: options.Log, observeError: options.ReportCorruption}}
 }
 
 // selectTargets returns the tables that a copy at endLSN must include.
 func (p *copyPlanner) selectTargets(ctx context.Context, endLSN pg.LSN) (*selection, error) {
-	state, err := p.readState(ctx, endLSN)
+	state, err := p.ReadState(ctx, endLSN)
 	if err != nil {
 		return nil, err
 	}
@@ -143,26 +144,26 @@ func (p *copyPlanner) findExcluded(ctx context.Context, endLSN pg.LSN, selected 
 
 // readSkippedEntries passes to next the contents of the transactions that commit after the position of
 // a held stream, without the rows of the copied tables. It returns their filter, which is at endLSN.
-func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, selected *selection, next messageHandler) (*publication.Filter, error) {
-	source, err := openCursor(ctx, p.getLogSource(), p.Position)
+func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, selected *selection, next stream.MessageHandler) (*publication.Filter, error) {
+	source, err := stream.OpenCursor(ctx, p.GetLogSource(), p.Position)
 	if err != nil {
 		return nil, err
 	}
-	defer source.close()
-	filter := publication.NewFilter(p.Publications, p.viewState(source.reader.GetState()), selected.excluded.listNames())
+	defer source.Close()
+	filter := publication.NewFilter(p.Publications, p.ViewState(source.Reader.GetState()), selected.excluded.listNames())
 	filter.SetSeparateLeaves(p.SeparateLeaves)
 	filter.SetCopyState(selected.state, selected.unwrittenOIDs)
-	history := p.newDeliveryHistory(ctx, endLSN)
-	if err = filter.SetPendingCopies(p.PendingCopies, p.Position, history.readRetainedState); err != nil {
+	history := p.NewDeliveryHistory(ctx, endLSN)
+	if err = filter.SetPendingCopies(p.PendingCopies, p.Position, history.ReadRetainedState); err != nil {
 		return nil, err
 	}
-	contents := newUnwrapper(newMessageFilter(func(message entry.Message) (bool, error) {
+	contents := stream.NewUnwrapper(stream.NewMessageFilter(func(message entry.Message) (bool, error) {
 		return message.GetKind() != entry.MessageCopyRequired, nil
 	}, next))
 	// The resolver does not keep the LSN of a Prepare entry, so the verdict is noted before it.
 	isSkipped := map[pg.LSN]bool{}
-	unskipped := newSelector(func(header *entry.Header) bool { return !isSkipped[header.LSN] }, contents)
-	p.connectFilter(ctx, filter, unskipped)
+	unskipped := stream.NewSelector(func(header *entry.Header) bool { return !isSkipped[header.LSN] }, contents)
+	p.ConnectFilter(ctx, filter, unskipped)
 	prepareLSNs := map[pg.LSN]pg.LSN{} // of the verdicts that the filter has yet to see
 	if p.IsTwoPhase {
 		filter.SetHeldDeliveryHistory(history, p.Position, func(commitLSN pg.LSN) pg.LSN {
@@ -170,7 +171,7 @@ func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, sel
 			return prepareLSNs[commitLSN]
 		})
 	}
-	err = source.readUntil(ctx, endLSN, newSelector(func(header *entry.Header) bool {
+	err = source.ReadUntil(ctx, endLSN, stream.NewSelector(func(header *entry.Header) bool {
 		if p.IsTwoPhase && header.Kind == entry.CommitPrepared {
 			prepareLSNs[header.LSN] = header.PrepareLSN
 		}
@@ -178,20 +179,20 @@ func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, sel
 			isSkipped[header.LSN] = true
 		}
 		return true
-	}, p.newHeldResolver(ctx, filter, newFilterHandler(filter, unskipped))))
+	}, p.newHeldResolver(ctx, filter, stream.NewFilterHandler(filter, unskipped))))
 	return filter, err
 }
 
 // newHeldResolver returns the resolver for the entries that a held stream skips. next passes them to filter, which requires
 // a copy of the tables whose rows were in a Prepare entry that the log no longer has.
-func (p *copyPlanner) newHeldResolver(ctx context.Context, filter *publication.Filter, next messageHandler) messageHandler {
-	r := buildResolver(ctx, p.getLogSource(), next)
-	r.canCopyAnyTable = true
+func (p *copyPlanner) newHeldResolver(ctx context.Context, filter *publication.Filter, next stream.MessageHandler) stream.MessageHandler {
+	r := stream.BuildResolver(ctx, p.GetLogSource(), next)
+	r.CanCopyAnyTable = true
 	filter.CanCopyMissingRows = func() bool { return true }
 	filter.HasOmittedPrepare = func() bool {
-		return p.IsTwoPhase && r.header.PrepareLSN < p.Position && !slices.Contains(p.PreparedLSNs, r.header.PrepareLSN)
+		return p.IsTwoPhase && r.Header.PrepareLSN < p.Position && !slices.Contains(p.PreparedLSNs, r.Header.PrepareLSN)
 	}
-	return r.processMessages
+	return r.ProcessMessages
 }
 
 // lacksEntry reports whether the transaction of an entry had not ended when the snapshot was taken.
@@ -202,28 +203,28 @@ func lacksEntry(snapshot *protocol.CopySnapshot, header *entry.Header) bool {
 // readMissingChanges passes to next the changes to the named targets of state from the commits up to
 // endLSN that the snapshot lacks. It can return publication.ErrMissingValue.
 func (p *copyPlanner) readMissingChanges(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN,
-	state *schema.State, names []schema.TableName, next messageHandler,
+	state *schema.State, names []schema.TableName, next stream.MessageHandler,
 ) error {
 	filter := publication.NewFixedFilter(p.Publications, state, names)
-	filter.EntryReader = p.newEntryReader(ctx, newUnwrapper(next))
+	filter.EntryReader = p.NewEntryReader(ctx, stream.NewUnwrapper(next))
 	return p.filterMissingChanges(ctx, snapshot, endLSN, filter, next)
 }
 
 // readMissingKeys is readMissingChanges for a consumer that reads only the replica identity.
 func (p *copyPlanner) readMissingKeys(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN,
-	state *schema.State, name schema.TableName, next messageHandler,
+	state *schema.State, name schema.TableName, next stream.MessageHandler,
 ) error {
 	filter := publication.NewFixedFilter(p.Publications, state, []schema.TableName{name})
-	filter.EntryReader = keyReader{p.newEntryReader(ctx, newUnwrapper(next))}
+	filter.EntryReader = keyReader{p.NewEntryReader(ctx, stream.NewUnwrapper(next))}
 	return p.filterMissingChanges(ctx, snapshot, endLSN, filter, next)
 }
 
-func (p *copyPlanner) filterMissingChanges(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN, filter *publication.Filter, next messageHandler) error {
+func (p *copyPlanner) filterMissingChanges(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN, filter *publication.Filter, next stream.MessageHandler) error {
 	// The staged rows already have the added columns.
-	changes := newMessageFilter(func(message entry.Message) (bool, error) {
+	changes := stream.NewMessageFilter(func(message entry.Message) (bool, error) {
 		return message.GetKind() != entry.MessageAddedColumnValue, nil
-	}, newFilterHandler(filter, newUnwrapper(next)))
-	selectMissing := newSelector(func(header *entry.Header) bool { return lacksEntry(snapshot, header) },
-		newResolver(ctx, p.getLogSource(), changes))
-	return readRange(ctx, p.getLogSource(), snapshot.GetStartLSN(), endLSN, selectMissing)
+	}, stream.NewFilterHandler(filter, stream.NewUnwrapper(next)))
+	selectMissing := stream.NewSelector(func(header *entry.Header) bool { return lacksEntry(snapshot, header) },
+		stream.NewResolver(ctx, p.GetLogSource(), changes))
+	return stream.ReadRange(ctx, p.GetLogSource(), snapshot.GetStartLSN(), endLSN, selectMissing)
 }

@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/relay/stream"
 )
 
 // A stream omits the changes of a table that awaits its copy. The snapshot does not replace those of a kept row: one that was
@@ -55,7 +56,7 @@ type retainedRowFinder struct {
 }
 
 // sendKeptRows passes to next the changes of the kept rows of the tables that were staged in one snapshot.
-func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, snapshot *protocol.CopySnapshot, names []schema.TableName, endLSN pg.LSN, next messageHandler) error {
+func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, snapshot *protocol.CopySnapshot, names []schema.TableName, endLSN pg.LSN, next stream.MessageHandler) error {
 	finder := &retainedRowFinder{
 		snapshot: snapshot, targets: map[pg.OID]*publication.Table{},
 		descriptors: map[schema.TableID]*schema.Table{}, sources: map[pg.OID]*omittedRows{}, seed: maphash.MakeSeed(),
@@ -73,7 +74,7 @@ func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, sn
 	if startLSN == 0 || len(finder.targets) == 0 {
 		return nil
 	}
-	state, err := w.readState(ctx, startLSN)
+	state, err := w.ReadState(ctx, startLSN)
 	if errors.Is(err, changelog.ErrBelowFloor) {
 		return failure.New(failure.CodeCopyRequired, "the change log no longer has the changes since LSN %s, when the table began to await its copy, "+
 			"which can therefore lack rows that the subscriber would keep", startLSN).WithTable(finder.targets[slices.Min(slices.Collect(maps.Keys(finder.targets)))].Table.Name)
@@ -91,11 +92,11 @@ func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, sn
 			return err
 		}
 	}
-	sendChanges := func(isSelected map[changeID]bool, next messageHandler) error {
+	sendChanges := func(isSelected map[changeID]bool, next stream.MessageHandler) error {
 		if len(isSelected) == 0 {
 			return nil
 		}
-		return w.readOmittedEntries(ctx, startLSN, endLSN, newMessageFilter(func(message entry.Message) (bool, error) {
+		return w.readOmittedEntries(ctx, startLSN, endLSN, stream.NewMessageFilter(func(message entry.Message) (bool, error) {
 			err := finder.current.observeMessage(message, &finder.header)
 			kind := message.GetKind()
 			return kind == entry.MessageBegin || kind == entry.MessageEnd || kind == entry.MessageTable || kind.IsRow() && isSelected[finder.current], err
@@ -105,8 +106,8 @@ func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, sn
 		return err
 	}
 	filter := publication.NewFixedFilter(w.Publications, selected.state, names)
-	filter.EntryReader = w.newEntryReader(ctx, newUnwrapper(next))
-	err = sendChanges(plan.isRepeated, newFilterHandler(filter, newUnwrapper(next)))
+	filter.EntryReader = w.NewEntryReader(ctx, stream.NewUnwrapper(next))
+	err = sendChanges(plan.isRepeated, stream.NewFilterHandler(filter, stream.NewUnwrapper(next)))
 	if errors.Is(err, publication.ErrMissingValue) { // no later snapshot has a kept row either
 		return failure.New(failure.CodeCopyRequired, "%v", err)
 	}
@@ -123,10 +124,10 @@ func (w *switchWriter) getOmissionLSN() pg.LSN {
 }
 
 // readOmittedEntries passes the resolved log to next. A ChangedTables message replaces the rows of a deleted Prepare entry.
-func (w *switchWriter) readOmittedEntries(ctx context.Context, startLSN, endLSN pg.LSN, next messageHandler) error {
-	r := buildResolver(ctx, w.getLogSource(), next)
-	r.canCopyAnyTable = true
-	return readRange(ctx, w.getLogSource(), startLSN, endLSN, r.processMessages)
+func (w *switchWriter) readOmittedEntries(ctx context.Context, startLSN, endLSN pg.LSN, next stream.MessageHandler) error {
+	r := stream.BuildResolver(ctx, w.GetLogSource(), next)
+	r.CanCopyAnyTable = true
+	return stream.ReadRange(ctx, w.GetLogSource(), startLSN, endLSN, r.ProcessMessages)
 }
 
 func newKeptRowsFailure(target *publication.Table) error {

@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"cmp"
@@ -34,10 +34,10 @@ func (w *switchWriter) checkDepartedTables(ctx context.Context, selected *select
 	} else if selected.excluded == nil || !w.IsPaused() { // a table that takes the name of another holds the stream
 		return nil
 	}
-	state, err := w.readState(ctx, startLSN)
+	state, err := w.ReadState(ctx, startLSN)
 	if errors.Is(err, changelog.ErrBelowFloor) { // up to the position, only tables that had never been copied were omitted
 		startLSN = w.Position
-		state, err = w.readState(ctx, startLSN)
+		state, err = w.ReadState(ctx, startLSN)
 	}
 	if err != nil {
 		return err

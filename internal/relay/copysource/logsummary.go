@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/relay/stream"
 )
 
 // One old transaction keeps the oldest active LSN far behind a snapshot, and the switch would read all later entries several times while
@@ -80,13 +81,13 @@ func (p *copyPlanner) summarizeLog(ctx context.Context, snapshot *protocol.CopyS
 			}
 		}
 	}
-	markOverlapping := newSelector(func(header *entry.Header) bool {
+	markOverlapping := stream.NewSelector(func(header *entry.Header) bool {
 		if _, isUnresolved := isOverlapping[header.LSN]; isUnresolved {
 			isOverlapping[header.LSN] = true
 		}
 		return false
 	}, func([]byte) error { return nil })
-	trackPrepares := newSelector(func(header *entry.Header) bool {
+	trackPrepares := stream.NewSelector(func(header *entry.Header) bool {
 		switch header.Kind {
 		case entry.Prepare:
 			isOverlapping[header.LSN] = false
@@ -96,7 +97,7 @@ func (p *copyPlanner) summarizeLog(ctx context.Context, snapshot *protocol.CopyS
 		default:
 		}
 		return false
-	}, newFilterHandler(newSourceFilter(selected), markOverlapping))
+	}, stream.NewFilterHandler(newSourceFilter(selected), markOverlapping))
 	redefinitionLSN, err := p.findLastRedefinition(ctx, selected, summary.LSN, endLSN, trackPrepares)
 	summary.LSN, summary.RedefinitionLSN, summary.Prepares = endLSN, max(summary.RedefinitionLSN, redefinitionLSN), nil
 	for _, lsn := range slices.Sorted(maps.Keys(isOverlapping)) {
@@ -106,18 +107,18 @@ func (p *copyPlanner) summarizeLog(ctx context.Context, snapshot *protocol.CopyS
 }
 
 // findLastRedefinition passes a range of the log to next, and returns the LSN of its last entry that changes a selected target, or 0.
-func (p *copyPlanner) findLastRedefinition(ctx context.Context, selected *selection, startLSN, endLSN pg.LSN, next messageHandler) (lsn pg.LSN, err error) {
-	source, err := openCursor(ctx, p.getLogSource(), startLSN)
+func (p *copyPlanner) findLastRedefinition(ctx context.Context, selected *selection, startLSN, endLSN pg.LSN, next stream.MessageHandler) (lsn pg.LSN, err error) {
+	source, err := stream.OpenCursor(ctx, p.GetLogSource(), startLSN)
 	if err != nil {
 		return 0, err
 	}
-	defer source.close()
-	filter := publication.NewFilter(p.Publications, p.viewState(source.reader.GetState()), nil)
+	defer source.Close()
+	filter := publication.NewFilter(p.Publications, p.ViewState(source.Reader.GetState()), nil)
 	isRedefinition := func(change publication.TargetChange) bool {
 		return change.Kind != publication.PartitionsAdded && selected.excluded[change.Name]
 	}
 	var header entry.Header
-	err = source.readUntil(ctx, endLSN, newMessageFilter(func(message entry.Message) (bool, error) {
+	err = source.ReadUntil(ctx, endLSN, stream.NewMessageFilter(func(message entry.Message) (bool, error) {
 		switch message.GetKind() {
 		case entry.MessageBegin:
 			return true, entry.ParseBegin(message, &header)

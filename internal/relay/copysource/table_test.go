@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"testing"

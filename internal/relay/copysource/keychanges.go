@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/relay/stream"
 )
 
 // sendKeyChanges sends a KeyChange for each key that the commits between the position of a held stream and endLSN
@@ -18,13 +19,13 @@ import (
 //
 // The merge itself removes most deleted rows, and much faster. A first pass over the commits therefore finds the reused
 // keys, and the tables whose keys cannot be followed. A second sends the changes, if there are any.
-func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, endLSN pg.LSN, next messageHandler) error {
+func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, endLSN pg.LSN, next stream.MessageHandler) error {
 	tracker := newKeyTracker(selected, w.Staged)
 	if len(tracker.tables) == 0 {
 		return nil
 	}
 	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, hasNewRows: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}, lacksChanges: map[pg.OID]bool{}}
-	earlier, err := w.readState(ctx, w.Position)
+	earlier, err := w.ReadState(ctx, w.Position)
 	if err != nil {
 		return err
 	}
@@ -40,11 +41,11 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 		filter.TracksRows = true
 		filter.ReportRejectedChanges(earlier) // the subscriber still stores the rows of that time
 		filter.OnFilterCrossing = tracker.observeFilterCrossing
-		filtered := newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
+		filtered := stream.NewFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
 		filtered = newDeliveredRemover(publication.NewFilter(w.Publications, earlier, selected.excluded.listNames()), filtered)
 		resolved := w.newHeldResolver(ctx, filter, filtered)
-		observed := newMessageFilter(slice.observeMessage, newMessageFilter(history.observeMessage, resolved))
-		return readRange(ctx, w.getLogSource(), w.Position, endLSN, observed)
+		observed := stream.NewMessageFilter(slice.observeMessage, stream.NewMessageFilter(history.observeMessage, resolved))
+		return stream.ReadRange(ctx, w.GetLogSource(), w.Position, endLSN, observed)
 	}
 	hasChanges := false
 	if err := visitChanges(func(entry.KeyChange) error { hasChanges = true; return nil }); err != nil {
@@ -86,7 +87,7 @@ type relationHistory struct {
 	lacksChanges map[pg.OID]bool // it was unlogged within one transaction, or the decoder has discarded rows
 }
 
-// observeMessage selects every message for newMessageFilter.
+// observeMessage selects every message for NewMessageFilter.
 func (h *relationHistory) observeMessage(message entry.Message) (bool, error) {
 	switch message.GetKind() {
 	case entry.MessageTable:

@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/relay/stream"
 )
 
 // maxEarlyPrepareSize limits the sum of entry.UnresolvedPrepare.Messages.
@@ -23,8 +24,14 @@ const maxEarlyPrepareSize = 8 << 20
 // switchWriter performs step 4.
 type switchWriter struct{ *copyPlanner }
 
-func (o *Options) sendSwitch(ctx context.Context) error {
-	return (&switchWriter{newCopyPlanner(o)}).writeSwitch(ctx)
+// RunSwitch is stream.Run for a request with staged tables. Its last entry is the Copy entry.
+func RunSwitch(ctx context.Context, options stream.Options) error {
+	if err := (&switchWriter{newCopyPlanner(&options)}).writeSwitch(ctx); err != nil {
+		options.ReportCorruption(err)
+		return err
+	}
+	<-ctx.Done() // the applier disconnects once it has committed the copy
+	return ctx.Err()
 }
 
 // writeSwitch sends the entries up to the Copy entry. The last element of Staged has the latest snapshot.
@@ -63,7 +70,7 @@ func (w *switchWriter) writeSwitch(ctx context.Context) error {
 		return w.classifyCopyError(err)
 	}
 	if !w.IsPaused() {
-		if err = w.sendEntries(ctx, end.LSN); err != nil {
+		if err = w.SendEntries(ctx, end.LSN); err != nil {
 			return err
 		}
 	}
@@ -118,39 +125,39 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, l
 			start.SliceRemovals = append(start.SliceRemovals, entry.SliceRemoval{Table: oid, LSN: sliceRemoval.LSN, StoredLSN: sliceRemoval.StoredLSN})
 		}
 	}
-	output := &outputBuffer{next: w.Send, messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), start)}
+	output := &stream.OutputBuffer{Next: w.Send, Messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), start)}
 	if w.IsPaused() && selected.excluded != nil {
-		if err = w.sendSkippedEntries(ctx, selected, end.LSN, output.write); err != nil {
+		if err = w.sendSkippedEntries(ctx, selected, end.LSN, output.Write); err != nil {
 			return err
 		}
 	}
 	if parents := publication.DescribeParents(selected.state, w.Publications, selected.targets); len(parents) > 0 {
-		if err = output.write(entry.AppendSchemaChange(nil, parents)); err != nil {
+		if err = output.Write(entry.AppendSchemaChange(nil, parents)); err != nil {
 			return err
 		}
 	}
-	if err = output.write(entry.StartMessage(nil, entry.MessageCopyChanges)); err != nil {
+	if err = output.Write(entry.StartMessage(nil, entry.MessageCopyChanges)); err != nil {
 		return err
 	}
 	for _, staged := range w.Staged {
-		if err = w.sendMissingChanges(ctx, &staged, end.LSN, selected, output.write); err != nil {
+		if err = w.sendMissingChanges(ctx, &staged, end.LSN, selected, output.Write); err != nil {
 			return err
 		}
 	}
 	if w.IsPaused() && selected.excluded != nil {
-		if err = w.sendKeyChanges(ctx, selected, end.LSN, output.write); err != nil {
+		if err = w.sendKeyChanges(ctx, selected, end.LSN, output.Write); err != nil {
 			return err
 		}
 	}
-	if err = output.write(entry.AppendEnd(entry.StartMessage(nil, entry.MessageCopyInstall))); err != nil {
+	if err = output.Write(entry.AppendEnd(entry.StartMessage(nil, entry.MessageCopyInstall))); err != nil {
 		return err
 	}
 	w.Logger.Info("copy sent", "lsn", end.LSN, "table_count", len(selected.targets), "unresolved_prepare_count", len(prepares))
-	return output.flush()
+	return output.Flush()
 }
 
 // sendSkippedEntries fails if the entries need a copy of more tables than were selected, because the log has lost a Prepare entry since.
-func (w *switchWriter) sendSkippedEntries(ctx context.Context, selected *selection, endLSN pg.LSN, next messageHandler) error {
+func (w *switchWriter) sendSkippedEntries(ctx context.Context, selected *selection, endLSN pg.LSN, next stream.MessageHandler) error {
 	filter, err := w.readSkippedEntries(ctx, endLSN, selected, selected.transient.newRemover(next))
 	if err == nil && slices.ContainsFunc(filter.ListAwaitingCopy(), func(name schema.TableName) bool { return !selected.excluded[name] }) {
 		return protocol.NewError(protocol.CodeCopyOutdated, "the change log no longer has a prepared transaction that committed during the copy")
@@ -160,7 +167,7 @@ func (w *switchWriter) sendSkippedEntries(ctx context.Context, selected *selecti
 
 // sendMissingChanges sends the changes that the tables of one snapshot lack. A snapshot whose tables were all
 // staged again no longer retains the log.
-func (w *switchWriter) sendMissingChanges(ctx context.Context, staged *protocol.StagedTables, endLSN pg.LSN, selected *selection, next messageHandler) error {
+func (w *switchWriter) sendMissingChanges(ctx context.Context, staged *protocol.StagedTables, endLSN pg.LSN, selected *selection, next stream.MessageHandler) error {
 	if len(staged.Tables) == 0 {
 		return nil
 	}
@@ -172,7 +179,7 @@ func (w *switchWriter) sendMissingChanges(ctx context.Context, staged *protocol.
 	if err == nil {
 		err = w.readMissingChanges(ctx, &staged.Snapshot, endLSN, selected.state, names, next)
 	}
-	if _, isUnreadable := errors.AsType[*ReadError](err); isUnreadable || failure.HasCode(err, failure.CodeCopyRequired) || errors.Is(err, publication.ErrMissingValue) {
+	if _, isUnreadable := errors.AsType[*stream.ReadError](err); isUnreadable || failure.HasCode(err, failure.CodeCopyRequired) || errors.Is(err, publication.ErrMissingValue) {
 		return w.classifyCopyError(err)
 	}
 	return err
@@ -219,17 +226,17 @@ func (w *switchWriter) listUnresolvedPrepares(ctx context.Context, selected *sel
 // attachEarlyPrepares sets the Messages of the prepared transactions that only insert into copied tables.
 func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *selection, prepares []entry.UnresolvedPrepare, endLSN pg.LSN) error {
 	isCopied := map[schema.TableID]bool{}
-	history := w.newDeliveryHistory(ctx, endLSN)
-	for oid, position := range history.positions {
+	history := w.NewDeliveryHistory(ctx, endLSN)
+	for oid, position := range history.Positions {
 		position.HasLayout = false // the copy can put a table below a retired one
-		history.positions[oid] = position
+		history.Positions[oid] = position
 	}
 	for _, target := range selected.targets {
 		isCopied[target.Table.ID] = true
-		history.positions[target.Table.OID] = protocol.TablePosition{OID: target.Table.OID, CopyLSN: endLSN}
+		history.Positions[target.Table.OID] = protocol.TablePosition{OID: target.Table.OID, CopyLSN: endLSN}
 	}
 	for oid, sliceRemoval := range selected.sliceRemovals {
-		history.positions[oid] = protocol.TablePosition{OID: oid, SliceRemovalLSN: sliceRemoval.LSN, StoredLSN: sliceRemoval.StoredLSN, RetiredName: protocol.NewTableName(sliceRemoval.Name)}
+		history.Positions[oid] = protocol.TablePosition{OID: oid, SliceRemovalLSN: sliceRemoval.LSN, StoredLSN: sliceRemoval.StoredLSN, RetiredName: protocol.NewTableName(sliceRemoval.Name)}
 	}
 	byLSN := map[pg.LSN]*entry.UnresolvedPrepare{}
 	for index := range prepares {
@@ -262,8 +269,8 @@ func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *select
 	filter := publication.NewFilter(w.Publications, selected.state, nil)
 	filter.SetDeliveryHistory(history)
 	filter.SetSeparateLeaves(w.SeparateLeaves)
-	err := readPrepares(ctx, w.getLogSource(), slices.Sorted(maps.Keys(byLSN)),
-		newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, collectMessage) }))
+	err := stream.ReadPrepares(ctx, w.GetLogSource(), slices.Sorted(maps.Keys(byLSN)),
+		stream.NewFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, collectMessage) }))
 	selected.omittedLeaves = append(selected.omittedLeaves, filter.ListOmittedLeaves()...)
 	return err
 }

@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/relay/stream"
 )
 
 // snapshotComparison is how the log differs from a snapshot.
@@ -49,12 +50,12 @@ type targetHistory struct {
 
 // compareSnapshot reads the log from the snapshot's start LSN up to endLSN.
 func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN) (*snapshotComparison, error) {
-	source, err := openCursor(ctx, p.getLogSource(), snapshot.GetStartLSN())
+	source, err := stream.OpenCursor(ctx, p.GetLogSource(), snapshot.GetStartLSN())
 	if err != nil {
 		return nil, err
 	}
-	defer source.close()
-	filter := publication.NewFilter(p.Publications, p.viewState(source.reader.GetState()), nil)
+	defer source.Close()
+	filter := publication.NewFilter(p.Publications, p.ViewState(source.Reader.GetState()), nil)
 	comparison := &snapshotComparison{
 		snapshot: snapshot, targets: map[schema.TableName]targetHistory{}, written: map[pg.OID]*tableWrites{}, incomplete: map[pg.OID]bool{}, added: addedValues{},
 		firstNeededLSN: snapshot.GetStartLSN(),
@@ -139,7 +140,7 @@ func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.Co
 		}
 		return nil
 	}
-	return comparison, source.readUntil(ctx, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, observeMessage) })
+	return comparison, source.ReadUntil(ctx, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, observeMessage) })
 }
 
 // isPlainPrepareMessage reports whether the ChangedTables message of a verdict tells compareSnapshot all about a message of its Prepare entry.
@@ -239,7 +240,7 @@ func (r *stagedRows) describeReuse(plan *protocol.TablePlan, target *publication
 		return
 	}
 	history := r.comparison.targets[target.Table.Name]
-	if !r.comparison.canAdvance(target, noLimit) {
+	if !r.comparison.canAdvance(target, stream.NoLimit) {
 		plan.DiscardReason = "its definition or its publication changed on the publisher"
 		plan.IsPauseSufficient = history.redefinitionLSN != 0 && len(history.visibleLSNs) == 0
 		return
@@ -304,7 +305,7 @@ func (p *copyPlanner) compareStaged(ctx context.Context, end pg.Position, histor
 		if err == nil && rows.discardReason == "" && len(staged.Tables) > 0 {
 			rows.comparison, err = p.compareSnapshot(ctx, &staged.Snapshot, end.LSN)
 		}
-		if _, isGap := errors.AsType[*GapError](err); isGap {
+		if _, isGap := errors.AsType[*stream.GapError](err); isGap {
 			rows = stagedRows{discardReason: missingLogReason}
 		} else if err != nil {
 			return nil, err

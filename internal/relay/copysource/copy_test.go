@@ -1,15 +1,16 @@
-package stream
+package copysource
 
 import (
 	"errors"
 	"testing"
 
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/relay/stream"
 )
 
 // A *ReadError would make the relay mark the slot as lost.
 func TestSnapshotBelowTheFloorLosesNoSlot(t *testing.T) {
-	options := Options{Log: createLog(t), Publications: []string{"items"}}
+	options := stream.Options{Log: createLog(t), Publications: []string{"items"}}
 	writer := switchWriter{newCopyPlanner(&options)}
 	staged := protocol.StagedTables{Snapshot: protocol.CopySnapshot{OldestActiveLSN: options.Log.GetFloor() - 1}}
 	discard := func([]byte) error { return nil }
@@ -24,7 +25,7 @@ func TestSnapshotBelowTheFloorLosesNoSlot(t *testing.T) {
 }
 
 func TestCopyListsPrepareBelowTheOldestActiveLSN(t *testing.T) {
-	writer := switchWriter{newCopyPlanner(&Options{Log: createLog(t), Publications: []string{"items"}, IsTwoPhase: true})}
+	writer := switchWriter{newCopyPlanner(&stream.Options{Log: createLog(t), Publications: []string{"items"}, IsTwoPhase: true})}
 	prepares, err := writer.listUnresolvedPrepares(t.Context(), &selection{state: itemState}, &protocol.CopySnapshot{OldestActiveLSN: 180}, 180)
 	if err != nil || len(prepares) != 1 || prepares[0].LSN != 130 {
 		t.Errorf("expected the Prepare entry at 130, actual %v, error %v", prepares, err)

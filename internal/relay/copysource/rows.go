@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"bytes"
@@ -17,13 +17,14 @@ import (
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/relay/stream"
 )
 
 // rowWriter converts the output of a binary COPY into Insert messages. Both hold values in the send
 // format. Each Write must receive whole rows.
 type rowWriter struct {
 	table     *schema.Table
-	next      messageHandler
+	next      stream.MessageHandler
 	message   []byte
 	hasHeader bool
 	// unsupported has, for each column, the reason why only NULL can be replicated, or nil.
@@ -32,7 +33,7 @@ type rowWriter struct {
 	hasFiniteIntervals []bool
 }
 
-func newRowWriter(table *schema.Table, majorVersion int, next messageHandler) *rowWriter {
+func newRowWriter(table *schema.Table, majorVersion int, next stream.MessageHandler) *rowWriter {
 	w := &rowWriter{table: table, next: next, unsupported: make([]error, len(table.Columns))}
 	for index, column := range table.Columns {
 		w.hasFiniteIntervals = append(w.hasFiniteIntervals, majorVersion < datum.FirstInfiniteIntervalVersion && datum.ContainsType(column.Type, datum.IntervalOID))

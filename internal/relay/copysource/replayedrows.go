@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"maps"
@@ -7,6 +7,7 @@ import (
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/relay/stream"
 )
 
 // trackedRow is a row that an omitted INSERT has added.
@@ -127,7 +128,7 @@ func (p *replayPlan) addRows(rows *omittedRows) error {
 
 // newVersionDeleter returns a handler for entries of the log. For each INSERT and UPDATE, it passes to next a Delete
 // of the new version of the row, if a copy selects that.
-func (f *retainedRowFinder) newVersionDeleter(publications []string, state *schema.State, names []schema.TableName, next messageHandler) messageHandler {
+func (f *retainedRowFinder) newVersionDeleter(publications []string, state *schema.State, names []schema.TableName, next stream.MessageHandler) stream.MessageHandler {
 	// With all actions, the filters of an INSERT are those of the copy, and a descriptor has what a DELETE needs.
 	complete := *state
 	complete.Publications = slices.Clone(state.Publications)
@@ -159,12 +160,12 @@ func (f *retainedRowFinder) newVersionDeleter(publications []string, state *sche
 			return dst, nil
 		}
 	}
-	return newMessageConverter(func(dst []byte, message entry.Message) ([]byte, error) {
+	return stream.NewMessageConverter(func(dst []byte, message entry.Message) ([]byte, error) {
 		if !message.GetKind().IsRow() {
 			return append(dst, message...), nil
 		}
 		return appendNewVersion(dst, entry.MessageInsert, message, f.descriptors[entry.AppendTableIDs(nil, message)[0]])
-	}, newFilterHandler(publication.NewFixedFilter(publications, &complete, names), newMessageConverter(convertOutput, next)))
+	}, stream.NewFilterHandler(publication.NewFixedFilter(publications, &complete, names), stream.NewMessageConverter(convertOutput, next)))
 }
 
 // appendNewVersion appends an Insert or a Delete of the row that message has written.

@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/stream"
 )
 
 // rangeReader reads rows of one table on a connection of its own.
@@ -15,13 +16,13 @@ type rangeReader struct {
 	snapshot      *Snapshot
 	table         *copiedTable
 	conn          *pgx.Conn
-	output        outputBuffer
-	beginLargeRow LargeRowHook
+	output        stream.OutputBuffer
+	beginLargeRow stream.LargeRowHook
 }
 
 // SendRange performs step 2 or 3 for one request.
 func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest, send func(messages []byte) error,
-	beginLargeRow LargeRowHook,
+	beginLargeRow stream.LargeRowHook,
 ) (result protocol.RangeResult, err error) {
 	table := s.tables[request.Table.ToSchema()]
 	if table == nil {
@@ -33,7 +34,7 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 	}
 	defer s.connections.returnConnection(conn)
 
-	reader := &rangeReader{snapshot: s, table: table, conn: conn, output: outputBuffer{next: send}, beginLargeRow: beginLargeRow}
+	reader := &rangeReader{snapshot: s, table: table, conn: conn, output: stream.OutputBuffer{Next: send}, beginLargeRow: beginLargeRow}
 	if len(request.KeyColumns) > 0 {
 		err = reader.sendChangedRows(ctx, request.KeyColumns)
 	} else {
@@ -45,16 +46,16 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 	if err != nil {
 		return result, s.planner.classifyCopyError(table.describeError(ctx, conn, err))
 	}
-	if err := reader.output.write(entry.AppendEnd(nil)); err != nil {
+	if err := reader.output.Write(entry.AppendEnd(nil)); err != nil {
 		return result, err
 	}
-	return result, reader.output.flush()
+	return result, reader.output.Flush()
 }
 
 func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange) error {
 	for _, scan := range r.table.scans {
 		if scan.id == blocks.ScanID {
-			return r.readRows(ctx, scan, scan.FormatBlockCondition(blocks.FirstBlock, blocks.EndBlock), r.output.write)
+			return r.readRows(ctx, scan, scan.FormatBlockCondition(blocks.FirstBlock, blocks.EndBlock), r.output.Write)
 		}
 	}
 	return protocol.NewError(protocol.CodeBlocked, "invalid range request: scan_id %d is not in the snapshot's plan", blocks.ScanID)
@@ -62,7 +63,7 @@ func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange
 
 // readRows passes an Insert message to next for each row of the scan that satisfies condition. It holds
 // locks only until it returns.
-func (r *rangeReader) readRows(ctx context.Context, scan tableScan, condition string, next messageHandler) error {
+func (r *rangeReader) readRows(ctx context.Context, scan tableScan, condition string, next stream.MessageHandler) error {
 	writer := spoolingRowWriter{
 		rowWriter: newRowWriter(r.table.target.Table, r.snapshot.state.Database.MajorVersion, next), directory: r.snapshot.connections.resources.temporaryDirectory,
 		beginLargeRow: func(size int) (func() error, error) { return r.beginLargeRow(ctx, size) },

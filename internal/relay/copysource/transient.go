@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/relay/stream"
 )
 
 // transientTables has the tables that the entries which a held stream skips both create and drop. Those entries
@@ -14,9 +15,9 @@ type transientTables struct {
 	isDropped map[pg.OID]bool // has a key for each created table
 }
 
-// newCollector returns the messageHandler that finds the tables in the contents of the skipped entries. It disregards
+// newCollector returns the MessageHandler that finds the tables in the contents of the skipped entries. It disregards
 // partitions and tables that are not fully published, whose rows a subscriber may be meant to keep.
-func (t *transientTables) newCollector() messageHandler {
+func (t *transientTables) newCollector() stream.MessageHandler {
 	t.isDropped = map[pg.OID]bool{}
 	observeMessage := func(message entry.Message) error {
 		if message.GetKind() != entry.MessageSchemaChange {
@@ -43,8 +44,8 @@ func (t *transientTables) newCollector() messageHandler {
 	return func(messages []byte) error { return entry.ForEachMessage(messages, observeMessage) }
 }
 
-// newRemover returns a messageHandler that passes those contents without the tables.
-func (t *transientTables) newRemover(next messageHandler) messageHandler {
+// newRemover returns a MessageHandler that passes those contents without the tables.
+func (t *transientTables) newRemover(next stream.MessageHandler) stream.MessageHandler {
 	return newRowRemover(func(oid pg.OID) bool { return t.isDropped[oid] }, func(dst []byte, message entry.Message) ([]byte, error) {
 		if message.GetKind() != entry.MessageSchemaChange {
 			return append(dst, message...), nil

@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"slices"
@@ -7,11 +7,12 @@ import (
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/relay/stream"
 )
 
-// newDeliveredRemover returns a messageHandler that passes log messages without the row changes that filter, which it advances,
+// newDeliveredRemover returns a MessageHandler that passes log messages without the row changes that filter, which it advances,
 // delivers. The skipped entries deliver those of a copied table until it takes the name under which it is copied.
-func newDeliveredRemover(filter *publication.Filter, next messageHandler) messageHandler {
+func newDeliveredRemover(filter *publication.Filter, next stream.MessageHandler) stream.MessageHandler {
 	return newRowRemover(filter.ReceivesTable, func(dst []byte, message entry.Message) (_ []byte, err error) {
 		if message.GetKind() == entry.MessageSchema {
 			_, err = filter.ListTargetChanges(message)
@@ -20,12 +21,12 @@ func newDeliveredRemover(filter *publication.Filter, next messageHandler) messag
 	}, next)
 }
 
-// newRowRemover returns a messageHandler that omits the row changes of the tables for which isOmitted returns true.
+// newRowRemover returns a MessageHandler that omits the row changes of the tables for which isOmitted returns true.
 // appendOther outputs the messages that are neither row changes nor descriptors.
-func newRowRemover(isOmitted func(pg.OID) bool, appendOther func([]byte, entry.Message) ([]byte, error), next messageHandler) messageHandler {
+func newRowRemover(isOmitted func(pg.OID) bool, appendOther func([]byte, entry.Message) ([]byte, error), next stream.MessageHandler) stream.MessageHandler {
 	oids := map[schema.TableID]pg.OID{}
 	hasOmittedTable := func(id schema.TableID) bool { return isOmitted(oids[id]) }
-	return newTransform(func(dst, messages []byte) ([]byte, error) {
+	return stream.NewTransform(func(dst, messages []byte) ([]byte, error) {
 		err := entry.ForEachMessage(messages, func(message entry.Message) (err error) {
 			switch message.GetKind() {
 			case entry.MessageTable:

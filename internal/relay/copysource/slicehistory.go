@@ -1,4 +1,4 @@
-package stream
+package copysource
 
 import (
 	"reflect"
@@ -40,7 +40,7 @@ func newSliceHistory(publications []string, tables map[schema.TableName]*tracked
 	return h
 }
 
-// observeMessage selects every message for newMessageFilter.
+// observeMessage selects every message for NewMessageFilter.
 func (h *sliceHistory) observeMessage(message entry.Message) (bool, error) {
 	switch message.GetKind() {
 	case entry.MessageBegin:
