@@ -13,7 +13,7 @@ import (
 // sliceSchema is a subscription's slice at one position. Two of them show the DDL that the script of `verify --schema` must not precede.
 type sliceSchema struct {
 	state   *schema.State
-	targets []publication.Table
+	targets []publication.Target
 }
 
 // listRelations returns the targets, with only their published columns, and their partitioned ancestors.

@@ -12,7 +12,7 @@ import (
 var errSeparateColumn = errors.New("a column was added to one of its partitions separately")
 
 type fillKey struct {
-	target *Table
+	target *Target
 	column string
 }
 
@@ -77,7 +77,7 @@ func (f *Filter) processAddedColumnValue(dst []byte, message entry.Message) ([]b
 }
 
 // awaitFills records the columns that a partitioned target has beyond those of announced.
-func (d *changeDescriber) awaitFills(target *Table, announced *schema.Table) {
+func (d *changeDescriber) awaitFills(target *Target, announced *schema.Table) {
 	for _, column := range target.Table.Columns {
 		if target.IsPartitioned && announced.FindColumnByNumber(column.Number) < 0 {
 			if d.details.awaitedFills == nil {

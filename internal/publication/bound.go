@@ -33,7 +33,7 @@ var errOutsideSlice = errors.New("the row filters reject every row of the partit
 
 // findBound returns the condition that selects exactly the rows of a partition among those of the target,
 // or nil if no such condition on the published columns is known.
-func (t *Table) findBound(partition pg.OID) *schema.Bound {
+func (t *Target) findBound(partition pg.OID) *schema.Bound {
 	bound := &schema.Bound{}
 	for partition != t.Table.OID {
 		terms, isExact := t.findBoundTerms(t.members[partition])
@@ -47,13 +47,13 @@ func (t *Table) findBound(partition pg.OID) *schema.Bound {
 }
 
 // HasExactBounds reports whether a condition on the published columns selects the rows of each source.
-func (t *Table) HasExactBounds() bool {
+func (t *Target) HasExactBounds() bool {
 	return !slices.ContainsFunc(t.GetSourceOIDs(), func(oid pg.OID) bool { return t.findBound(oid) == nil && !t.isOutsideSlice(oid) })
 }
 
 // FormatRetainedCondition returns an SQL condition for the rows that can belong to partitions that were removed
 // earlier: those outside the known bounds of the present ones. A default partition has no such bound.
-func (t *Table) FormatRetainedCondition() string {
+func (t *Target) FormatRetainedCondition() string {
 	conditions := []string{"false"}
 	for _, oid := range t.GetSourceOIDs() {
 		bound := t.findBound(oid)
@@ -65,7 +65,7 @@ func (t *Table) FormatRetainedCondition() string {
 }
 
 // findBoundTerms is findBound among the rows of the partition's parent.
-func (t *Table) findBoundTerms(partition schema.Relation) (terms []schema.BoundTerm, isExact bool) {
+func (t *Target) findBoundTerms(partition schema.Relation) (terms []schema.BoundTerm, isExact bool) {
 	parent := t.members[partition.Parent]
 	values, err := t.parseBound(partition)
 	if err != nil || values.Strategy == schema.PartitionByHash {
@@ -90,7 +90,7 @@ func (t *Table) findBoundTerms(partition schema.Relation) (terms []schema.BoundT
 }
 
 // findBoundColumns returns the partition key of a member, or nil unless a subscriber can evaluate it.
-func (t *Table) findBoundColumns(parent schema.Relation) (columns []schema.BoundColumn) {
+func (t *Target) findBoundColumns(parent schema.Relation) (columns []schema.BoundColumn) {
 	key := parent.Definition.PartitionKey
 	for index, column := range listPartitionColumns(parent) {
 		baseType := column.Type.GetBaseType()
@@ -111,7 +111,7 @@ func (t *Table) findBoundColumns(parent schema.Relation) (columns []schema.Bound
 
 // isComparedPortably reports whether every server gives the same result as the publisher's partition key,
 // with the type's default operators and the C collation.
-func (t *Table) isComparedPortably(baseType *schema.Type, column schema.PartitionColumn, strategy schema.PartitionStrategy) bool {
+func (t *Target) isComparedPortably(baseType *schema.Type, column schema.PartitionColumn, strategy schema.PartitionStrategy) bool {
 	switch {
 	case !hasOwnOperatorClass(baseType, column, strategy), column.Collation >= pg.FirstNormalOID:
 		return false
@@ -156,12 +156,12 @@ func (r *route) isKeyUniqueInTarget() bool {
 }
 
 // IsKeyUnique reports whether the key of a published descriptor includes every partition key of the target.
-func (t *Table) IsKeyUnique(descriptor *schema.Table) bool {
+func (t *Target) IsKeyUnique(descriptor *schema.Table) bool {
 	return !slices.ContainsFunc(t.GetSourceOIDs(), func(leaf pg.OID) bool { return !t.includesPartitionKeys(leaf, descriptor, descriptor.FindColumn) })
 }
 
 // includesPartitionKeys reports whether the key of descriptor includes every partition key above leaf.
-func (t *Table) includesPartitionKeys(leaf pg.OID, descriptor *schema.Table, findColumn func(name string) int) bool {
+func (t *Target) includesPartitionKeys(leaf pg.OID, descriptor *schema.Table, findColumn func(name string) int) bool {
 	for member := t.members[leaf]; member.Table != nil && member.Table.OID != t.Table.OID; member = t.members[member.Parent] {
 		columns := listPartitionColumns(t.members[member.Parent])
 		if columns == nil || slices.ContainsFunc(columns, func(column schema.Column) bool {
@@ -176,12 +176,12 @@ func (t *Table) includesPartitionKeys(leaf pg.OID, descriptor *schema.Table, fin
 
 // parseBound returns the bound of a member below the target, without the list values that the row filters reject.
 // It returns errOutsideSlice if they reject all.
-func (t *Table) parseBound(partition schema.Relation) (schema.PartitionValues, error) {
+func (t *Target) parseBound(partition schema.Relation) (schema.PartitionValues, error) {
 	return t.parseBoundBelow(t.members[partition.Parent], partition)
 }
 
 // rejectsPartOfBound reports whether the target's own bound has values that its row filters reject.
-func (t *Table) rejectsPartOfBound(parent schema.Relation) bool {
+func (t *Target) rejectsPartOfBound(parent schema.Relation) bool {
 	if t.CopyFilters == nil {
 		return false
 	}
@@ -190,7 +190,7 @@ func (t *Table) rejectsPartOfBound(parent schema.Relation) bool {
 	return err != nil || len(selected.List) < len(all.List)
 }
 
-func (t *Table) parseBoundBelow(parent, partition schema.Relation) (schema.PartitionValues, error) {
+func (t *Target) parseBoundBelow(parent, partition schema.Relation) (schema.PartitionValues, error) {
 	if t.CopyFilters == nil {
 		return parsePartitionValues(parent, partition, nil)
 	}
@@ -207,7 +207,7 @@ func (t *Table) parseBoundBelow(parent, partition schema.Relation) (schema.Parti
 }
 
 // isOutsideSlice reports whether the row filters reject every row of a member.
-func (t *Table) isOutsideSlice(oid pg.OID) bool {
+func (t *Target) isOutsideSlice(oid pg.OID) bool {
 	for ; t.CopyFilters != nil && oid != t.Table.OID && t.members[oid].Table != nil; oid = t.members[oid].Parent {
 		if _, err := t.parseBound(t.members[oid]); errors.Is(err, errOutsideSlice) {
 			return true

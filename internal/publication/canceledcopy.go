@@ -24,10 +24,10 @@ var (
 
 // canceledCopy describes the subscriber's rows of an excluded target that the copy lacks. For the zero value, they equal its slice.
 type canceledCopy struct {
-	target     *Table // the part of the slice that the subscriber has
-	storedLSN  pg.LSN // the last position at which that was all of it, if target is set
-	isOutdated bool   // no change fits them
-	isAbsent   bool   // the target has entered the slice since its last copy, so it is in no prefix that readers see
+	target     *Target // the part of the slice that the subscriber has
+	storedLSN  pg.LSN  // the last position at which that was all of it, if target is set
+	isOutdated bool    // no change fits them
+	isAbsent   bool    // the target has entered the slice since its last copy, so it is in no prefix that readers see
 }
 
 // canceledCopies is the zero value unless the filter reads the entries that a held stream skips.
@@ -67,7 +67,7 @@ func (f *Filter) SetPendingCopies(pendingCopies []entry.PendingCopy, position pg
 			if err != nil {
 				return err
 			}
-			var earlier *Table // a slot retains the log for entry.CopyModeWiden
+			var earlier *Target // a slot retains the log for entry.CopyModeWiden
 			if state != nil {
 				earlier = newLazySlice(state, f.publications).findTarget(oid)
 			}
@@ -110,12 +110,12 @@ func (f *Filter) isInCopySlice(oid pg.OID) bool {
 }
 
 // isCopyCanceled accepts nil.
-func (f *Filter) isCopyCanceled(target *Table) bool {
+func (f *Filter) isCopyCanceled(target *Target) bool {
 	return target != nil && f.excluded[target.Table.Name] && !f.isInCopySlice(target.Table.OID)
 }
 
 // recordCanceledCopy follows a target through the open entry's change, after its copy was required. predecessor may be nil or another table.
-func (f *Filter) recordCanceledCopy(predecessor, target *Table) {
+func (f *Filter) recordCanceledCopy(predecessor, target *Target) {
 	oid := target.Table.OID
 	if !f.isCopyCanceled(target) {
 		return
@@ -147,7 +147,7 @@ func (f *Filter) recordCanceledCopy(predecessor, target *Table) {
 }
 
 // changesRowsByCopy reports whether the open entry's change adds, alters or removes rows of a target for which it has no message.
-func (f *Filter) changesRowsByCopy(previous, target *Table, change *schema.Change) bool {
+func (f *Filter) changesRowsByCopy(previous, target *Target, change *schema.Change) bool {
 	hasUnknownRows := slices.ContainsFunc(listExistingOIDs(target, change), func(oid pg.OID) bool {
 		_, isRewritten := findTableRewrite(change, oid)
 		return previous.members[oid].Table == nil || slices.Contains(change.Rewritten, oid) && !isRewritten
@@ -161,13 +161,13 @@ func isUnboundedRemoval(removal schema.Removal) bool {
 }
 
 // losesLastPartition reports whether the open entry empties a root whose copy is canceled.
-func (f *Filter) losesLastPartition(previous, target *Table) bool {
+func (f *Filter) losesLastPartition(previous, target *Target) bool {
 	return len(target.Sources) == 0 && previous != nil && previous.IsFullyPublished && !f.KeepsPartitions && f.isCopyCanceled(target) &&
 		!f.canceledByOID[target.Table.OID].isAbsent
 }
 
 // completeLastRemovals makes removals select all rows if losesLastPartition holds. The root then needs none of its earlier changes.
-func (f *Filter) completeLastRemovals(previous, target *Table, removals []schema.Removal) {
+func (f *Filter) completeLastRemovals(previous, target *Target, removals []schema.Removal) {
 	if !slices.ContainsFunc(removals, isUnboundedRemoval) || !f.losesLastPartition(previous, target) {
 		return
 	}
@@ -176,7 +176,7 @@ func (f *Filter) completeLastRemovals(previous, target *Table, removals []schema
 }
 
 // omitRemovedSources returns previous without the partitions whose rows the open entry's message deletes by their bounds.
-func (f *Filter) omitRemovedSources(previous, target *Table) *Table {
+func (f *Filter) omitRemovedSources(previous, target *Target) *Target {
 	if previous.Table.OID != target.Table.OID || f.KeepsPartitions {
 		return previous
 	}
@@ -190,7 +190,7 @@ func (f *Filter) omitRemovedSources(previous, target *Table) *Table {
 }
 
 // hasOnlyOtherRules reports whether change leaves each row that both versions of a target select as the subscriber has it.
-func hasOnlyOtherRules(previous, target *Table, change *schema.Change) bool {
+func hasOnlyOtherRules(previous, target *Target, change *schema.Change) bool {
 	earlier := previous.relation
 	hasNewColumn := slices.ContainsFunc(target.Table.Columns, func(column schema.Column) bool { return earlier.FindColumnByNumber(column.Number) < 0 })
 	return keepsStoredValues(previous, target, change) && !hasNewColumn && target.findNonHeapSource() == nil &&
@@ -198,7 +198,7 @@ func hasOnlyOtherRules(previous, target *Table, change *schema.Change) bool {
 }
 
 // intersectTargets returns later with only the rows and columns that earlier, another version of it, has too.
-func intersectTargets(earlier, later *Table) *Table {
+func intersectTargets(earlier, later *Target) *Target {
 	common := *later
 	columns := slices.DeleteFunc(slices.Clone(later.Table.Columns), func(column schema.Column) bool { return earlier.Table.FindColumnByNumber(column.Number) < 0 })
 	if len(columns) < len(later.Table.Columns) {
@@ -265,7 +265,7 @@ func (r *route) rejectChanges(cause error) {
 
 // markIncomplete takes a target with a change that cannot be delivered, and reports whether isCopyCanceled holds. Nothing needs the
 // last rows of a fully published table that the publisher drops before the copy's position.
-func (f *Filter) markIncomplete(target *Table) bool {
+func (f *Filter) markIncomplete(target *Target) bool {
 	if !f.isCopyCanceled(target) {
 		return false
 	}

@@ -10,10 +10,10 @@ import (
 )
 
 // Describe returns the target as a subscriber may see it.
-func (t *Table) Describe() *schema.SliceTable { return t.describeColumns(t.Table) }
+func (t *Target) Describe() *schema.SliceTable { return t.describeColumns(t.Table) }
 
 // describeColumns is Describe for another descriptor of the target, or for one of a member.
-func (t *Table) describeColumns(table *schema.Table) *schema.SliceTable {
+func (t *Target) describeColumns(table *schema.Table) *schema.SliceTable {
 	definition := t.members[table.OID].Definition
 	if definition == nil {
 		return &schema.SliceTable{Table: table}
@@ -50,17 +50,17 @@ func (t *Table) describeColumns(table *schema.Table) *schema.SliceTable {
 }
 
 // HasSameFilters reports whether another version of the target has the same row filters.
-func (t *Table) HasSameFilters(other *Table) bool {
+func (t *Target) HasSameFilters(other *Target) bool {
 	return areFiltersEqual(t.CopyFilters, other.CopyFilters)
 }
 
 // listMembers returns the target's relation and the partitions below it, sorted by OID.
-func (t *Table) listMembers() []schema.Relation {
+func (t *Target) listMembers() []schema.Relation {
 	return slices.SortedFunc(maps.Values(t.members), func(a, b schema.Relation) int { return cmp.Compare(a.Table.OID, b.Table.OID) })
 }
 
 // newTableChange compares two versions of a target. previous may be nil.
-func newTableChange(previous, target *Table) schema.TableChange {
+func newTableChange(previous, target *Target) schema.TableChange {
 	change := schema.TableChange{After: target.Describe(), IsFullyPublished: target.IsFullyPublished, IsListed: target.isListed, IsPartitioned: target.IsPartitioned}
 	if previous != nil {
 		change.Before = previous.Describe()
@@ -114,13 +114,13 @@ func describePartition(parent, child schema.Relation) schema.Partition {
 }
 
 // publishesKey reports whether the bound of a partition consists of values of published columns.
-func (t *Table) publishesKey(partition schema.Partition) bool {
+func (t *Target) publishesKey(partition schema.Partition) bool {
 	return !slices.ContainsFunc(partition.KeyColumns, func(name string) bool { return t.Table.FindColumn(name) < 0 && (name != "" || t.hasColumnList) })
 }
 
 // listChangedPartitions returns the partitions below target that are new to the slice, or whose name or bound
 // differs from that in previous, which may be nil.
-func listChangedPartitions(previous, target *Table) (partitions []schema.Partition) {
+func listChangedPartitions(previous, target *Target) (partitions []schema.Partition) {
 	hasSameFilters := previous != nil && areFiltersEqual(previous.CopyFilters, target.CopyFilters)
 	for _, member := range target.listMembers() {
 		oid := member.Table.OID
@@ -157,7 +157,7 @@ func listChangedPartitions(previous, target *Table) (partitions []schema.Partiti
 }
 
 // listRemovedPartitions returns a removal for each member of previous that has left its parent, the sources first.
-func (d *changeDescriber) listRemovedPartitions(previous, target *Table) (removals []schema.Removal) {
+func (d *changeDescriber) listRemovedPartitions(previous, target *Target) (removals []schema.Removal) {
 	candidates := slices.Clone(previous.Sources)
 	commonActions := previous.Actions
 	for _, source := range previous.Sources {
@@ -212,7 +212,7 @@ func renameBound(bound *schema.Bound, earlier, later *schema.Table) *schema.Boun
 }
 
 // haveSamePartitions reports whether two versions of a target route every row to the same leaf.
-func haveSamePartitions(previous, target *Table) bool {
+func haveSamePartitions(previous, target *Target) bool {
 	return previous != nil && maps.EqualFunc(previous.members, target.members, func(a, b schema.Relation) bool {
 		return a.Table.OID == target.Table.OID ||
 			a.Parent == b.Parent && a.Definition != nil && b.Definition != nil && a.Definition.PartitionBound == b.Definition.PartitionBound
@@ -220,7 +220,7 @@ func haveSamePartitions(previous, target *Table) bool {
 }
 
 // removeAddedColumns returns the target's descriptor without the columns for which a AddedColumnValue message will follow.
-func removeAddedColumns(previous, target *Table) *schema.Table {
+func removeAddedColumns(previous, target *Target) *schema.Table {
 	columns := slices.DeleteFunc(slices.Clone(target.Table.Columns), func(column schema.Column) bool {
 		return column.Generated == 0 && previous.relation.FindColumnByNumber(column.Number) < 0
 	})
@@ -240,7 +240,7 @@ func identifyColumns(table *schema.Table) schema.TableID {
 }
 
 // canMoveRows reports whether a subscriber can take the rows of a detached partition from its former target.
-func canMoveRows(former, formerNow, detached *Table, change *schema.Change) bool {
+func canMoveRows(former, formerNow, detached *Target, change *schema.Change) bool {
 	oid := detached.Table.OID
 	if former == nil || formerNow == nil || detached.IsPartitioned || slices.Contains(change.Rewritten, oid) {
 		return false

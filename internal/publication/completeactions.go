@@ -3,7 +3,7 @@ package publication
 import "pgfanout/internal/format/schema"
 
 // GetCompleteActions returns the actions that are published for every row that a copy would have.
-func (t *Table) GetCompleteActions() schema.Action {
+func (t *Target) GetCompleteActions() schema.Action {
 	actions := t.Actions
 	for _, source := range t.Sources {
 		actions &= source.Actions

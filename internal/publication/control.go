@@ -39,11 +39,11 @@ func (f *Filter) processControl(dst []byte, message entry.Message) ([]byte, erro
 
 // requireCopy excludes the target until it is copied. A copy is not safe if the subscriber's table
 // may hold rows that the publisher no longer has; then the operator decides.
-func (f *Filter) requireCopy(dst []byte, target *Table, reason string, isSafe bool) []byte {
+func (f *Filter) requireCopy(dst []byte, target *Target, reason string, isSafe bool) []byte {
 	return f.requireCopyInMode(dst, target, reason, isSafe, entry.CopyModePause)
 }
 
-func (f *Filter) requireCopyInMode(dst []byte, target *Table, reason string, isSafe bool, mode entry.CopyMode) []byte {
+func (f *Filter) requireCopyInMode(dst []byte, target *Target, reason string, isSafe bool, mode entry.CopyMode) []byte {
 	name := target.Table.Name
 	if f.excluded[name] || slices.Contains(f.details.unsafeCopies, name) {
 		return dst
@@ -93,7 +93,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 		return dst, err
 	}
 	var routes []*route // the first of each target
-	sourceOIDs := map[*Table]map[pg.OID]bool{}
+	sourceOIDs := map[*Target]map[pg.OID]bool{}
 	isTruncated := map[pg.OID]bool{} // for the tables that are no sources, such as partitioned ones
 	hasExcluded := false
 	for _, id := range truncate.Tables {
@@ -141,11 +141,11 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 	return dst, nil
 }
 
-func (f *Filter) canRemoveByBound(target *Table) bool {
+func (f *Filter) canRemoveByBound(target *Target) bool {
 	return (!f.isFixed || f.TracksRows) && !f.isAwaitingCopy(target) && !f.lacksRewrittenRows(target)
 }
 
-func (f *Filter) appendPartialTruncate(dst []byte, target *Table, sourceOIDs []pg.OID) []byte {
+func (f *Filter) appendPartialTruncate(dst []byte, target *Target, sourceOIDs []pg.OID) []byte {
 	if !f.canRemoveByBound(target) {
 		return f.requireCopy(dst, target, "only some of its partitions were truncated", target.IsFullyPublished)
 	}

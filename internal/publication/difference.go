@@ -10,7 +10,7 @@ import (
 
 // findCopyReason tells why change, which turned previous into target, makes a copy necessary. It
 // returns "" if the row changes suffice. previous is nil if the target is new to the slice.
-func findCopyReason(previous, target *Table, change *schema.Change) string {
+func findCopyReason(previous, target *Target, change *schema.Change) string {
 	existingOIDs := listExistingOIDs(target, change)
 	switch {
 	case target.findNonHeapSource() != nil:
@@ -46,17 +46,17 @@ func findCopyReason(previous, target *Table, change *schema.Change) string {
 	return ""
 }
 
-func hasReattachedPartition(target *Table, change *schema.Change) bool {
+func hasReattachedPartition(target *Target, change *schema.Change) bool {
 	return slices.ContainsFunc(change.Reattached, func(oid pg.OID) bool { return oid != target.Table.OID && target.members[oid].Table != nil })
 }
 
 // listExistingOIDs returns the sources of target that may have had rows before change.
-func listExistingOIDs(target *Table, change *schema.Change) []pg.OID {
+func listExistingOIDs(target *Target, change *schema.Change) []pg.OID {
 	return slices.DeleteFunc(target.GetSourceOIDs(), func(oid pg.OID) bool { return slices.Contains(change.Created, oid) })
 }
 
 // GetSourceOIDs returns the OIDs of Sources.
-func (t *Table) GetSourceOIDs() []pg.OID {
+func (t *Target) GetSourceOIDs() []pg.OID {
 	oids := make([]pg.OID, len(t.Sources))
 	for index, source := range t.Sources {
 		oids[index] = source.Table.OID
@@ -66,7 +66,7 @@ func (t *Table) GetSourceOIDs() []pg.OID {
 
 // haveColumnsChanged reports whether the published columns differ by more than DROP COLUMN, RENAME
 // COLUMN, and ADD COLUMN without a column list, which has a AddedColumnValue message.
-func haveColumnsChanged(previous, target *Table) bool {
+func haveColumnsChanged(previous, target *Target) bool {
 	return slices.ContainsFunc(target.relation.Columns, func(column schema.Column) bool {
 		isPublished := target.Table.FindColumnByNumber(column.Number) >= 0
 		if previous.relation.FindColumnByNumber(column.Number) < 0 {

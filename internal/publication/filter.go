@@ -69,7 +69,7 @@ type sliceState struct {
 	slice        *slice
 	excluded     map[schema.TableName]bool
 	// earlierTargets has the versions that stay in force until the copies in entry.CopyModeWiden commit.
-	earlierTargets map[schema.TableName]*Table
+	earlierTargets map[schema.TableName]*Target
 }
 
 // GetState returns the state after the last Schema message.
@@ -117,9 +117,9 @@ type entryDetails struct {
 	// deferredTargets has the results of orderCreatedRows.
 	deferredTargets  map[pg.OID]bool
 	keptSources      map[pg.OID]*keptSource
-	rewrittenTargets []*Table // until appendTableRewriteEnd
+	rewrittenTargets []*Target // until appendTableRewriteEnd
 	// insertedTargets has the elements of rewrittenTargets for which appendInsertNotice has run.
-	insertedTargets []*Table
+	insertedTargets []*Target
 	hasOwnRoutes    bool // by restorePreparedRoute
 }
 
@@ -127,7 +127,7 @@ type entryDetails struct {
 // excluded targets, which await a copy.
 func NewFilter(publications []string, state *schema.State, excluded []schema.TableName) *Filter {
 	f := &Filter{}
-	f.sliceState = sliceState{publications: publications, state: state, slice: newLazySlice(state, publications), earlierTargets: map[schema.TableName]*Table{}}
+	f.sliceState = sliceState{publications: publications, state: state, slice: newLazySlice(state, publications), earlierTargets: map[schema.TableName]*Target{}}
 	f.SetExcluded(excluded)
 	return f
 }

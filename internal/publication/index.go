@@ -11,8 +11,8 @@ import (
 // slice indexes the result of ResolveSlice.
 type slice struct {
 	missingErr error // names the publications that do not exist
-	byName     map[schema.TableName]*Table
-	byOID      map[pg.OID]*Table
+	byName     map[schema.TableName]*Target
+	byOID      map[pg.OID]*Target
 	bySource   map[pg.OID]member
 	parents    map[pg.OID]*parentTable
 
@@ -24,12 +24,12 @@ type slice struct {
 
 // member is a source with its target.
 type member struct {
-	target *Table
+	target *Target
 	source Source
 }
 
 func newSlice() *slice {
-	return &slice{byName: map[schema.TableName]*Table{}, byOID: map[pg.OID]*Table{}, bySource: map[pg.OID]member{}, parents: map[pg.OID]*parentTable{}}
+	return &slice{byName: map[schema.TableName]*Target{}, byOID: map[pg.OID]*Target{}, bySource: map[pg.OID]member{}, parents: map[pg.OID]*parentTable{}}
 }
 
 func (s *slice) cloneIndexes() *slice {
@@ -50,7 +50,7 @@ func (s *slice) addTargets(state *schema.State, publications []string) (added tr
 	return added
 }
 
-func (s *slice) addTarget(target *Table) {
+func (s *slice) addTarget(target *Target) {
 	if target.isStandalone() {
 		s.standaloneCount++
 	}
@@ -61,7 +61,7 @@ func (s *slice) addTarget(target *Table) {
 	}
 }
 
-func (s *slice) removeTarget(target *Table) {
+func (s *slice) removeTarget(target *Target) {
 	if target.isStandalone() {
 		s.standaloneCount--
 	}
@@ -151,7 +151,7 @@ func findRoot(state *schema.State, relation schema.Relation) schema.Relation {
 
 // findPredecessor returns the earlier version of a later target, or the target that had one of its sources, or
 // nil if the later target is new to the slice.
-func (s *slice) findPredecessor(later *Table) *Table {
+func (s *slice) findPredecessor(later *Target) *Target {
 	if target := s.byOID[later.Table.OID]; target != nil {
 		return target
 	}

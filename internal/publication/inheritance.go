@@ -8,7 +8,7 @@ import (
 )
 
 // listInheritance returns the links of a target to those of its inheritance parents that findTarget finds.
-func (t *Table) listInheritance(findTarget func(pg.OID) *Table, state schema.LinkState) (links []schema.Inheritance) {
+func (t *Target) listInheritance(findTarget func(pg.OID) *Target, state schema.LinkState) (links []schema.Inheritance) {
 	if definition := t.members[t.Table.OID].Definition; definition != nil {
 		for _, oid := range definition.InheritedOIDs {
 			if parent := findTarget(oid); parent != nil {
@@ -20,7 +20,7 @@ func (t *Table) listInheritance(findTarget func(pg.OID) *Table, state schema.Lin
 }
 
 // compareInheritance returns the links that a target has or had. previous may be nil.
-func (d *changeDescriber) compareInheritance(previous, target *Table) []schema.Inheritance {
+func (d *changeDescriber) compareInheritance(previous, target *Target) []schema.Inheritance {
 	if previous == nil {
 		return target.listInheritance(d.slice.findTarget, schema.LinkAdded)
 	}

@@ -50,7 +50,7 @@ func buildPathCheck(value string, valueType *schema.Type) string {
 }
 
 // FindPathFailure returns the failure for an error that buildPathCheck has caused in a query of the table, or nil.
-func (t *Table) FindPathFailure(err error) error {
+func (t *Target) FindPathFailure(err error) error {
 	var names []string
 	value := "a jsonpath value that the publisher prints without necessary parentheses"
 	for _, column := range t.Table.Columns {

@@ -49,7 +49,7 @@ func selectRelations(state *schema.State, oids []pg.OID) *schema.State {
 }
 
 // findTarget returns the target with the given OID, or nil.
-func (s *slice) findTarget(oid pg.OID) *Table {
+func (s *slice) findTarget(oid pg.OID) *Target {
 	if target := s.byOID[oid]; target != nil || s.state == nil {
 		return target
 	}
@@ -89,7 +89,7 @@ func (s *slice) evictTargets(maxCount int) {
 		return
 	}
 	targets := s.byOID
-	s.byName, s.byOID, s.bySource, s.standaloneCount = map[schema.TableName]*Table{}, map[pg.OID]*Table{}, map[pg.OID]member{}, 0
+	s.byName, s.byOID, s.bySource, s.standaloneCount = map[schema.TableName]*Target{}, map[pg.OID]*Target{}, map[pg.OID]member{}, 0
 	for _, target := range targets {
 		if !target.isStandalone() {
 			s.addTarget(target)
@@ -97,7 +97,7 @@ func (s *slice) evictTargets(maxCount int) {
 	}
 }
 
-func (t *Table) isStandalone() bool { return isStandalone(t.members[t.Table.OID]) }
+func (t *Target) isStandalone() bool { return isStandalone(t.members[t.Table.OID]) }
 
 // listRelistedOIDs returns the relations whose rows of pg_publication_rel differ between two versions of
 // the same publications. isComplete is false if those differ in anything else.

@@ -9,7 +9,7 @@ import (
 
 // DescribeLinks returns the name and the inheritance of each result of ResolveSlice. A Definition is empty, or nil if the change
 // log lacks the table's links. A link is LinkAdded if the child publishes all published columns of the parent, and otherwise LinkKept.
-func DescribeLinks(targets []Table) []schema.TableChange {
+func DescribeLinks(targets []Target) []schema.TableChange {
 	tables := map[pg.OID]*schema.Table{}
 	for _, target := range targets {
 		tables[target.Table.OID] = target.Table

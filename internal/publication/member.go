@@ -7,7 +7,7 @@ import (
 )
 
 // describeMember is Describe for a partition below the target. Its columns keep their own numbers.
-func (t *Table) describeMember(member schema.Relation) *schema.SliceTable {
+func (t *Target) describeMember(member schema.Relation) *schema.SliceTable {
 	table := t.newDescriptor(slices.DeleteFunc(slices.Clone(member.Table.Columns), func(column schema.Column) bool {
 		return t.Table.FindColumn(column.Name) < 0
 	}), member.Table)
@@ -15,7 +15,7 @@ func (t *Table) describeMember(member schema.Relation) *schema.SliceTable {
 }
 
 // listMemberChanges returns schema.TableChange.Members. previous may be nil.
-func listMemberChanges(previous, target *Table) (changes []schema.TableChange) {
+func listMemberChanges(previous, target *Target) (changes []schema.TableChange) {
 	root := target.members[target.Table.OID].Definition
 	if previous == nil || root == nil {
 		return nil

@@ -37,7 +37,7 @@ func (f *Filter) HasSameRules(earlier *schema.State, tables entry.ChangedTables)
 }
 
 // FindSource returns the source with the given OID and its target, which is nil if the table is not published.
-func (f *Filter) FindSource(oid pg.OID) (*Table, Source) {
+func (f *Filter) FindSource(oid pg.OID) (*Target, Source) {
 	member, _ := f.slice.findMember(oid)
 	return member.target, member.source
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // ListNamedTables returns the descriptors of targets, and without columns those of the partitions below and the parents above them.
-func ListNamedTables(state *schema.State, targets []Table) []*schema.Table {
+func ListNamedTables(state *schema.State, targets []Target) []*schema.Table {
 	var tables []*schema.Table
 	isListed := map[pg.OID]bool{}
 	for _, target := range targets {

@@ -33,7 +33,7 @@ func (l *leafLayout) SetSeparateLeaves(leaves []entry.RemainingLeaf) { l.separat
 func (l *leafLayout) ListOmittedLeaves() []entry.RemainingLeaf { return l.omittedLeaves }
 
 // needsLeafChanges takes a source of root that has a change, and that the slice after the copy still has. It records an omission.
-func (f *Filter) needsLeafChanges(root *Table, source pg.OID) bool {
+func (f *Filter) needsLeafChanges(root *Target, source pg.OID) bool {
 	state := cmp.Or(f.copyState, f.state)
 	target := resolveRules(state, f.publications, source)
 	isRoot := func(ancestor schema.Relation) bool { return ancestor.Table.OID == root.Table.OID }

@@ -95,7 +95,7 @@ func (p *parentTable) describe() *schema.SliceTable {
 	if !p.isPublished {
 		return &schema.SliceTable{Table: (&schema.Table{OID: table.OID, Name: table.Name, Identity: schema.IdentityNone}).Seal()}
 	}
-	asTarget := Table{relation: table, members: map[pg.OID]schema.Relation{table.OID: p.relation}}
+	asTarget := Target{relation: table, members: map[pg.OID]schema.Relation{table.OID: p.relation}}
 	asTarget.Table = asTarget.newDescriptor(slices.DeleteFunc(slices.Clone(table.Columns), func(column schema.Column) bool {
 		return !isPublishedWithoutList(column, p.hasStoredGenerated)
 	}), table)
@@ -127,7 +127,7 @@ func hasSameBound(a, b schema.Relation) bool {
 
 // describeTrees returns a change for each of parents whose partition tree has a selected one. It holds the whole
 // state of that table, so a subscriber can check its catalog whatever it has missed. earlierParents may be nil.
-func describeTrees(database *schema.Database, parents, earlierParents map[pg.OID]*parentTable, findTarget func(pg.OID) *Table, isSelected func(*parentTable) bool) (changes []schema.TableChange) {
+func describeTrees(database *schema.Database, parents, earlierParents map[pg.OID]*parentTable, findTarget func(pg.OID) *Target, isSelected func(*parentTable) bool) (changes []schema.TableChange) {
 	trees := map[pg.OID][]*parentTable{}
 	for _, oid := range slices.Sorted(maps.Keys(parents)) {
 		trees[parents[oid].rootOID] = append(trees[parents[oid].rootOID], parents[oid])
@@ -220,7 +220,7 @@ func formatKey(database *schema.Database, relation schema.Relation, requirements
 
 // DescribeParents returns the state of the partition trees that have one of targets, and of those that have no
 // target at all.
-func DescribeParents(state *schema.State, publications []string, targets []Table) []schema.TableChange {
+func DescribeParents(state *schema.State, publications []string, targets []Target) []schema.TableChange {
 	resolved := newSlice()
 	resolved.addTargets(state, publications)
 	isSelected := map[pg.OID]bool{} // has a key for the root of each target

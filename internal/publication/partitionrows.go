@@ -64,7 +64,7 @@ func (f *Filter) visitEntry(visit func(message entry.Message, table *schema.Tabl
 var errUnknownOrder = errors.New("the default partition may still have the rows of the new one")
 
 // IsInDefaultPartition reports whether a member's bound narrows when the target gains a partition.
-func (t *Table) IsInDefaultPartition(oid pg.OID) bool {
+func (t *Target) IsInDefaultPartition(oid pg.OID) bool {
 	for ; oid != t.Table.OID && t.members[oid].Definition != nil; oid = t.members[oid].Parent {
 		if isDefaultPartition(t.members[oid]) {
 			return true
@@ -80,7 +80,7 @@ func isDefaultPartition(relation schema.Relation) bool {
 // defaultSplit detects that a transaction fills new partitions of a target, and only then removes rows from a default
 // partition. In that order, the target would have those rows twice in between.
 type defaultSplit struct {
-	target      *Table
+	target      *Target
 	createdOIDs []pg.OID
 	isLoaded    bool
 	isFound     bool

@@ -12,7 +12,7 @@ import (
 )
 
 // hasSameRows reports whether change has left a target as it was, apart from new empty partitions.
-func hasSameRows(previous, target *Table, change *schema.Change) bool {
+func hasSameRows(previous, target *Target, change *schema.Change) bool {
 	if previous == nil || previous.Table.ID != target.Table.ID || previous.Actions != target.Actions || previous.IsFullyPublished != target.IsFullyPublished ||
 		previous.findNonHeapSource() != nil || target.findNonHeapSource() != nil || hasReattachedPartition(target, change) {
 		return false
@@ -24,7 +24,7 @@ func hasSameRows(previous, target *Table, change *schema.Change) bool {
 
 // isWidened reports whether target provably has every row, column and action of previous, an earlier
 // version of the same relation.
-func isWidened(previous, target *Table) bool {
+func isWidened(previous, target *Target) bool {
 	lacksColumn := slices.ContainsFunc(previous.Table.Columns, func(column schema.Column) bool { return target.Table.FindColumn(column.Name) < 0 })
 	hasSameSources := slices.EqualFunc(previous.Sources, target.Sources, func(earlier, later Source) bool {
 		return earlier.Table.ID == later.Table.ID && earlier.Actions&^later.Actions == 0 && !earlier.isNonHeap && !later.isNonHeap
@@ -33,7 +33,7 @@ func isWidened(previous, target *Table) bool {
 }
 
 // coversRows reports whether each filter of outer passes every row that the same filter of inner passes.
-func coversRows(outer, inner *Table) bool {
+func coversRows(outer, inner *Target) bool {
 	return coversFilters(outer.CopyFilters, inner.CopyFilters) && !slices.ContainsFunc(rowActions, func(action schema.Action) bool {
 		return inner.Actions&action != 0 && !coversFilters(outer.actionFilters[action], inner.actionFilters[action])
 	})
@@ -60,7 +60,7 @@ func isImplied(innerTree, outerTree string) bool {
 
 // chooseCopyMode returns what the stream can do while it awaits the copy that change requires. For
 // entry.CopyModeWiden, it keeps previous in force.
-func (d *changeDescriber) chooseCopyMode(previous, target *Table, change *schema.Change) entry.CopyMode {
+func (d *changeDescriber) chooseCopyMode(previous, target *Target, change *schema.Change) entry.CopyMode {
 	isRewritten := slices.ContainsFunc(target.Sources, func(source Source) bool { return slices.Contains(change.Rewritten, source.Table.OID) })
 	switch {
 	case d.findWideningConflict(previous, target, change) != "":
@@ -81,7 +81,7 @@ func (d *changeDescriber) chooseCopyMode(previous, target *Table, change *schema
 
 // isVisibleBeforeCopy reports whether readers of the slice would notice that a target which enters it lacks its
 // rows: it takes the name of another table, or is attached to a parent that was already published.
-func (d *changeDescriber) isVisibleBeforeCopy(target *Table, change *schema.Change) bool {
+func (d *changeDescriber) isVisibleBeforeCopy(target *Target, change *schema.Change) bool {
 	replaced := d.details.replaced
 	isMoved := false
 	for _, ancestor := range listAncestors(d.state, target.members[target.Table.OID]) {
@@ -100,7 +100,7 @@ func (d *changeDescriber) isVisibleBeforeCopy(target *Table, change *schema.Chan
 }
 
 // findWideningConflict tells why the earlier version of a target cannot stay in force after change, or returns "".
-func (s *sliceState) findWideningConflict(previous, target *Table, change *schema.Change) string {
+func (s *sliceState) findWideningConflict(previous, target *Target, change *schema.Change) string {
 	isWidening := s.earlierTargets[target.Table.Name] != nil || previous != nil && s.earlierTargets[previous.Table.Name] != nil
 	if isWidening && (!hasSameRows(previous, target, change) || !isWidened(previous, target)) {
 		return "it changed again before its copy had committed"
@@ -186,7 +186,7 @@ func (f *Filter) checkPreparedCrossings(dst []byte) ([]byte, error) {
 
 // findOmissionConflict tells why readers would notice, after the open entry's change, that the changes of an excluded
 // target are omitted. It returns "" if they would not.
-func (d *changeDescriber) findOmissionConflict(target *Table) string {
+func (d *changeDescriber) findOmissionConflict(target *Target) string {
 	name, oid := target.Table.Name, target.Table.OID
 	earlier := d.details.replaced.byName[name]
 	wasReplicated := func(source Source) bool {
@@ -246,7 +246,7 @@ func (f *Filter) ReportRejectedChanges(earlierState *schema.State) {
 }
 
 // WereRowsPublished reports whether the row filters of publications in earlierState pass every row that those of the table pass.
-func (t *Table) WereRowsPublished(earlierState *schema.State, publications []string) bool {
+func (t *Target) WereRowsPublished(earlierState *schema.State, publications []string) bool {
 	earlier := resolveRules(earlierState, publications, t.Table.OID)
 	return earlier != nil && coversFilters(earlier.CopyFilters, t.CopyFilters)
 }
@@ -268,7 +268,7 @@ func (s *sliceState) getMemberInForce(current member) member {
 }
 
 // DescribeCopy returns the change that gives a subscriber what it lacks of the table.
-func (t *Table) DescribeCopy() schema.TableChange {
+func (t *Target) DescribeCopy() schema.TableChange {
 	change := newTableChange(nil, t)
 	change.Rows = schema.RowsCopied
 	change.Inheritance = t.inheritance

@@ -19,7 +19,7 @@ var ErrFilterChanged = errors.New("row filter changed on the publisher")
 
 // BuildQuery returns a SELECT of the target's published columns and rows. It is valid on conn, a
 // connection to the publisher, because constants are printed according to the session's settings.
-func (t *Table) BuildQuery(ctx context.Context, conn *pgx.Conn) (string, error) {
+func (t *Target) BuildQuery(ctx context.Context, conn *pgx.Conn) (string, error) {
 	source, err := t.BuildSource(ctx, conn)
 	if err != nil {
 		return "", err
@@ -30,7 +30,7 @@ func (t *Table) BuildQuery(ctx context.Context, conn *pgx.Conn) (string, error) 
 
 // BuildSourceQueries is BuildQuery for each source by itself. A query names the columns by their
 // positions, so it stays valid when one is renamed, but not when one is dropped.
-func (t *Table) BuildSourceQueries(ctx context.Context, conn *pgx.Conn) ([]string, error) {
+func (t *Target) BuildSourceQueries(ctx context.Context, conn *pgx.Conn) ([]string, error) {
 	condition, err := t.readCondition(ctx, conn)
 	if err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func (t *Table) BuildSourceQueries(ctx context.Context, conn *pgx.Conn) ([]strin
 }
 
 // buildSelect returns a query up to its table.
-func (t *Table) buildSelect(ctx context.Context, conn *pgx.Conn) (_ string, err error) {
+func (t *Target) buildSelect(ctx context.Context, conn *pgx.Conn) (_ string, err error) {
 	columns := make([]string, len(t.Table.Columns))
 	for index, column := range t.Table.Columns {
 		if columns[index], err = t.BuildColumnValue(ctx, conn, column); err != nil {
@@ -67,7 +67,7 @@ func (t *Table) buildSelect(ctx context.Context, conn *pgx.Conn) (_ string, err 
 
 // BuildColumnValue returns the item of BuildQuery's select list for a column. One of an unsupported type, which may lack a send
 // function, yields true for any value other than NULL.
-func (t *Table) BuildColumnValue(ctx context.Context, conn *pgx.Conn, column schema.Column) (string, error) {
+func (t *Target) BuildColumnValue(ctx context.Context, conn *pgx.Conn, column schema.Column) (string, error) {
 	if datum.CheckSupported(column.Type) != nil {
 		return "CASE WHEN num_nulls(" + pg.QuoteIdentifier(column.Name) + ") = 0 THEN true END", nil
 	}
@@ -81,13 +81,13 @@ func (t *Table) BuildColumnValue(ctx context.Context, conn *pgx.Conn, column sch
 
 // BuildSource returns the part of BuildQuery after FROM: the table and a WHERE clause, to which
 // the caller may append AND and a condition.
-func (t *Table) BuildSource(ctx context.Context, conn *pgx.Conn) (string, error) {
+func (t *Target) BuildSource(ctx context.Context, conn *pgx.Conn) (string, error) {
 	// Unlogged and foreign partitions are not sources, because their changes are not in WAL.
 	return t.BuildLeafSource(ctx, conn, t.GetSourceOIDs())
 }
 
 // BuildLeafSource is BuildSource for the given leaves of a partitioned target.
-func (t *Table) BuildLeafSource(ctx context.Context, conn *pgx.Conn, leaves []pg.OID) (string, error) {
+func (t *Target) BuildLeafSource(ctx context.Context, conn *pgx.Conn, leaves []pg.OID) (string, error) {
 	if err := t.Check(); err != nil {
 		return "", err
 	}
@@ -108,7 +108,7 @@ func (t *Table) BuildLeafSource(ctx context.Context, conn *pgx.Conn, leaves []pg
 
 // BuildUnionSource is BuildSource with only xmin and the published columns. It needs privileges on the sources, but unlike a
 // query of the root it opens no foreign partition.
-func (t *Table) BuildUnionSource(ctx context.Context, conn *pgx.Conn) (string, error) {
+func (t *Target) BuildUnionSource(ctx context.Context, conn *pgx.Conn) (string, error) {
 	condition, err := t.readCondition(ctx, conn)
 	columns := []string{"xmin"}
 	for _, column := range t.Table.Columns {
@@ -122,7 +122,7 @@ func (t *Table) BuildUnionSource(ctx context.Context, conn *pgx.Conn) (string, e
 	return "(" + strings.Join(queries, " UNION ALL ") + ") sources WHERE true", err
 }
 
-func (t *Table) readCondition(ctx context.Context, conn *pgx.Conn) (string, error) {
+func (t *Target) readCondition(ctx context.Context, conn *pgx.Conn) (string, error) {
 	const query = `
 		SELECT r.prqual::text, pg_catalog.pg_get_expr(r.prqual, r.prrelid)
 		FROM pg_catalog.pg_publication_rel r JOIN pg_catalog.pg_publication p ON p.oid = r.prpubid

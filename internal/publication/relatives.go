@@ -3,7 +3,7 @@ package publication
 import "pgfanout/internal/format/schema"
 
 // listRelatives returns schema.TableChange.Relatives for an entering target. partitions are those that its change lists.
-func listRelatives(state *schema.State, target *Table, partitions []schema.Partition) (relatives []schema.Relative) {
+func listRelatives(state *schema.State, target *Target, partitions []schema.Partition) (relatives []schema.Relative) {
 	for _, ancestor := range listAncestors(state, target.members[target.Table.OID])[1:] {
 		relatives = append(relatives, schema.NewRelative(target.Table, ancestor.Table))
 	}

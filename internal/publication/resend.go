@@ -22,12 +22,12 @@ type resendState struct {
 	takePrepareLSN    func(commitLSN pg.LSN) pg.LSN // see SetHeldDeliveryHistory
 	resentLSN         pg.LSN                        // of the open entry's PREPARE, or 0 if the present rules apply
 	heldSliceRemovals map[pg.OID]SliceRemoval
-	departedTargets   map[pg.OID]*Table // the results of buildDepartedTarget
+	departedTargets   map[pg.OID]*Target // the results of buildDepartedTarget
 }
 
 // SetDeliveryHistory takes nil unless the input is Prepare entries that precede the filter's state.
 func (f *Filter) SetDeliveryHistory(history DeliveryHistory) {
-	f.resendState = resendState{deliveryHistory: history, heldSliceRemovals: map[pg.OID]SliceRemoval{}, departedTargets: map[pg.OID]*Table{}}
+	f.resendState = resendState{deliveryHistory: history, heldSliceRemovals: map[pg.OID]SliceRemoval{}, departedTargets: map[pg.OID]*Target{}}
 }
 
 // SetHeldDeliveryHistory is for the entries after position that a held stream skips. takePrepareLSN is called once for each Commit

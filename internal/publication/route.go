@@ -26,7 +26,7 @@ var errOutdatedValue = errors.New("an enum label or a field of a composite type 
 type route struct {
 	id     schema.TableID
 	input  *schema.Table
-	target *Table // nil if the rows are not published
+	target *Target // nil if the rows are not published
 	source Source
 	// prepared replaces the route in a Prepare entry without a PreparedSchema message, as version 1
 	// wrote them, if input has columns beyond those of the state.
@@ -60,7 +60,7 @@ type rule struct {
 }
 
 // newRoute plans the rows that input, any version of the source's descriptor, describes.
-func (t *Table) newRoute(source Source, input *schema.Table, isPrepare bool) *route {
+func (t *Target) newRoute(source Source, input *schema.Table, isPrepare bool) *route {
 	r := &route{id: input.ID, input: input, target: t, source: source, values: make([]entry.Value, len(input.Columns))}
 	columnErr := t.columnListErr
 	if input == t.Table && len(input.Columns) <= len(identityIndexes) && !t.IsPartitioned {
@@ -122,7 +122,7 @@ func (r *route) findInputIndex(name string) int {
 	return r.input.FindColumnByNumber(r.source.Table.Columns[index].Number)
 }
 
-func (t *Table) isNewColumnPublished(column schema.Column) bool {
+func (t *Target) isNewColumnPublished(column schema.Column) bool {
 	return !t.hasColumnList && isPublishedWithoutList(column, t.hasStoredGenerated)
 }
 
@@ -170,7 +170,7 @@ func (r *route) mapColumns(isPrepare bool) {
 
 // widenBound admits the rows that a partition has had in previous, the target before the open entry, which may be nil.
 // A transaction deletes rows from the default partition before it gives their range to another.
-func (r *route) widenBound(previous *Table) {
+func (r *route) widenBound(previous *Target) {
 	if r.output.Bound == nil || previous == nil || previous.members[r.input.OID].Table == nil {
 		return
 	}

@@ -17,7 +17,7 @@ const firstUnvalidatedNotNullVersion = 18
 type transition struct {
 	previousState *schema.State
 	replaced      *slice                  // the earlier versions of targets, and the targets that left the slice
-	targets       []Table                 // those that the message may affect, sorted by name
+	targets       []Target                // those that the message may affect, sorted by name
 	parents       map[pg.OID]*parentTable // those of the partition trees of targets
 }
 
@@ -158,7 +158,7 @@ func (d *changeDescriber) isUnpublishedByEntry(change schema.TableChange) bool {
 }
 
 // findPendingRename returns the reason for a copy of a target that awaited one under another name, or "".
-func (s *sliceState) findPendingRename(previous, target *Table) string {
+func (s *sliceState) findPendingRename(previous, target *Target) string {
 	if previous != nil && previous.Table.Name != target.Table.Name && s.isAwaitingCopy(previous) {
 		return "it was renamed while it awaited a copy"
 	}
@@ -170,14 +170,14 @@ func (s *sliceState) ListAwaitingCopy() []schema.TableName {
 	return slices.AppendSeq(s.GetExcluded(), maps.Keys(s.earlierTargets))
 }
 
-func (s *sliceState) isAwaitingCopy(target *Table) bool {
+func (s *sliceState) isAwaitingCopy(target *Target) bool {
 	return s.excluded[target.Table.Name] || s.earlierTargets[target.Table.Name] != nil
 }
 
 // listDepartedTables returns a change for each target and published parent that was dropped, or whose rows are no
 // longer published under any name. A target that becomes a parent under another name departs too, and conversely.
 func (d *changeDescriber) listDepartedTables(change *schema.Change, replaced *slice) (changes []schema.TableChange) {
-	findEarlierTarget := func(oid pg.OID) *Table { return cmp.Or(replaced.byOID[oid], d.slice.byOID[oid]) }
+	findEarlierTarget := func(oid pg.OID) *Target { return cmp.Or(replaced.byOID[oid], d.slice.byOID[oid]) }
 	addChange := func(sliceRemoval schema.TableChange) {
 		oid := sliceRemoval.GetTableOID()
 		sliceRemoval.StillExists = d.state.Relations.Get(oid).Table != nil || slices.Contains(change.Withdrawn, oid)
@@ -211,7 +211,7 @@ func (d *changeDescriber) listDepartedTables(change *schema.Change, replaced *sl
 }
 
 // describeTableChange returns what the entry's Schema message does to a target. predecessor may be nil or another table.
-func (d *changeDescriber) describeTableChange(predecessor, target *Table, needsCopy bool) schema.TableChange {
+func (d *changeDescriber) describeTableChange(predecessor, target *Target, needsCopy bool) schema.TableChange {
 	previous := d.details.replaced.byOID[target.Table.OID]
 	result := newTableChange(previous, target)
 	result.Inheritance = d.compareInheritance(previous, target)
@@ -263,13 +263,13 @@ func (d *changeDescriber) describeTableChange(predecessor, target *Table, needsC
 	return result
 }
 
-func (d *changeDescriber) isMovable(former, target *Table) bool {
+func (d *changeDescriber) isMovable(former, target *Target) bool {
 	return former != nil && !d.isAwaitingCopy(former) && !d.isAwaitingCopy(target) &&
 		canMoveRows(former, d.slice.byOID[former.Table.OID], target, d.details.change)
 }
 
 // listRemovals returns the removals of all rows that some sources of a target have at this point of the entry.
-func (d *changeDescriber) listRemovals(kind schema.RemovalKind, target *Table, sourceOIDs []pg.OID) (removals []schema.Removal) {
+func (d *changeDescriber) listRemovals(kind schema.RemovalKind, target *Target, sourceOIDs []pg.OID) (removals []schema.Removal) {
 	// The entry's earlier rows may have been routed by other bounds than the final ones.
 	hasStableBounds := d.details.change == nil || !slices.Contains(d.details.change.Created, target.Table.OID)
 	if d.details.replaced != nil && d.details.replaced.byOID[target.Table.OID] != nil {

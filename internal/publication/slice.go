@@ -24,16 +24,16 @@ import (
 
 // ResolveSlice returns the targets of the named publications, sorted by name. If a publication does
 // not exist, it returns an error and the targets of the others. See also Table.Check.
-func ResolveSlice(state *schema.State, publications []string) ([]Table, error) {
+func ResolveSlice(state *schema.State, publications []string) ([]Target, error) {
 	selected, err := selectPublications(state, publications)
 	targets := resolveTargets(state, selected)
-	byOID := make(map[pg.OID]*Table, len(targets))
+	byOID := make(map[pg.OID]*Target, len(targets))
 	for index := range targets {
 		byOID[targets[index].Table.OID] = &targets[index]
 	}
 	for _, target := range byOID {
 		target.state = state
-		target.inheritance = target.listInheritance(func(oid pg.OID) *Table { return byOID[oid] }, schema.LinkAdded)
+		target.inheritance = target.listInheritance(func(oid pg.OID) *Target { return byOID[oid] }, schema.LinkAdded)
 	}
 	return targets, err
 }
@@ -71,8 +71,8 @@ func selectPublications(state *schema.State, publications []string) ([]*schema.P
 	return selected, errors.Join(errs...)
 }
 
-func resolveTargets(state *schema.State, publications []*schema.Publication) []Table {
-	var targets []Table
+func resolveTargets(state *schema.State, publications []*schema.Publication) []Target {
+	var targets []Target
 	database := state.Database // a copy, so that a target does not retain state
 	sources := map[pg.OID][]Source{}
 	members := map[pg.OID]map[pg.OID]schema.Relation{}
@@ -98,7 +98,7 @@ func resolveTargets(state *schema.State, publications []*schema.Publication) []T
 		targets[index].members = members[targets[index].Table.OID]
 		targets[index].setSources(sources[targets[index].Table.OID])
 	}
-	slices.SortFunc(targets, func(a, b Table) int { return compareNames(a.Table.Name, b.Table.Name) })
+	slices.SortFunc(targets, func(a, b Target) int { return compareNames(a.Table.Name, b.Table.Name) })
 	return targets
 }
 

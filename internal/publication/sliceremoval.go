@@ -108,7 +108,7 @@ func (f *Filter) restoreDepartedTarget(r *route) (*route, error) {
 }
 
 // findDepartedTarget returns nil unless a target has left the slice since the PREPARE of the open entry.
-func (f *Filter) findDepartedTarget(oid pg.OID) (target *Table, sliceRemoval SliceRemoval, err error) {
+func (f *Filter) findDepartedTarget(oid pg.OID) (target *Target, sliceRemoval SliceRemoval, err error) {
 	if sliceRemoval = f.heldSliceRemovals[oid]; sliceRemoval.LSN > f.resentLSN {
 		sliceRemoval.HasLaterRows = true
 		f.heldSliceRemovals[oid] = sliceRemoval
@@ -126,7 +126,7 @@ func (f *Filter) findDepartedTarget(oid pg.OID) (target *Table, sliceRemoval Sli
 }
 
 // findSource accepts a nil target.
-func (t *Table) findSource(oid pg.OID) (Source, bool) {
+func (t *Target) findSource(oid pg.OID) (Source, bool) {
 	if t == nil {
 		return Source{}, false
 	}
@@ -139,7 +139,7 @@ func (t *Table) findSource(oid pg.OID) (Source, bool) {
 
 // buildDepartedTarget returns a target with the name and the types that the subscriber's table has, or nil for a parent.
 // The subscriber alters a type only while a published column uses it.
-func (f *Filter) buildDepartedTarget(oid pg.OID, sliceRemoval SliceRemoval) (*Table, error) {
+func (f *Filter) buildDepartedTarget(oid pg.OID, sliceRemoval SliceRemoval) (*Target, error) {
 	target := newLazySlice(sliceRemoval.State, f.publications).findTarget(oid)
 	if target == nil {
 		return nil, nil

@@ -13,8 +13,8 @@ import (
 type TargetChange struct {
 	Name     schema.TableName
 	Kind     TargetChangeKind
-	Previous *Table // the target before the message; nil for TargetRedefined
-	Target   *Table // the target after the message; nil like Previous
+	Previous *Target // the target before the message; nil for TargetRedefined
+	Target   *Target // the target after the message; nil like Previous
 	// IsHiddenFromSnapshots reports for TargetRedefined that a query in an earlier snapshot either fails or has the same result.
 	IsHiddenFromSnapshots bool
 }
@@ -64,7 +64,7 @@ func (f *Filter) ListTargetChanges(message entry.Message) (changes []TargetChang
 }
 
 // keepsStoredValues reports whether the target has all sources of previous, and each remaining column has the same values.
-func keepsStoredValues(previous, target *Table, change *schema.Change) bool {
+func keepsStoredValues(previous, target *Target, change *schema.Change) bool {
 	earlier, later := previous.Table, target.Table
 	isText := func(columnType *schema.Type) bool {
 		return columnType.OID == datum.TextOID || columnType.OID == datum.VarcharOID
@@ -81,7 +81,7 @@ func keepsStoredValues(previous, target *Table, change *schema.Change) bool {
 }
 
 // hasSameValues reports whether change has only added, dropped or renamed columns, or extended their types.
-func hasSameValues(previous, target *Table, change *schema.Change) bool {
+func hasSameValues(previous, target *Target, change *schema.Change) bool {
 	earlier, later := previous.Table, target.Table
 	altered := *previous
 	altered.Table = later
@@ -90,7 +90,7 @@ func hasSameValues(previous, target *Table, change *schema.Change) bool {
 }
 
 // omitRemovedSources returns previous without the sources that target lacks.
-func omitRemovedSources(previous, target *Table) *Table {
+func omitRemovedSources(previous, target *Target) *Target {
 	remainder := *previous
 	remainder.Sources = slices.DeleteFunc(slices.Clone(previous.Sources), func(source Source) bool { return target.members[source.Table.OID].Table == nil })
 	return &remainder
@@ -98,7 +98,7 @@ func omitRemovedSources(previous, target *Table) *Table {
 
 // DescribeRemovals returns a change with the partitions that the target has lost since an earlier version, and the bounds
 // that they had in that version.
-func (t *Table) DescribeRemovals(earlier *Table) schema.TableChange {
+func (t *Target) DescribeRemovals(earlier *Target) schema.TableChange {
 	table := &schema.SliceTable{Table: t.Table}
 	change := schema.TableChange{Before: table, After: table}
 	for _, oid := range earlier.GetSourceOIDs() {

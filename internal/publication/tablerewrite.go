@@ -20,7 +20,7 @@ var errInterleavedTableRewrite = errors.New("its rows were changed between the r
 // errAwaitsTableRewrite directs the changes that precede a table rewrite to processOmittedChange.
 var errAwaitsTableRewrite = errors.New("a refill replaces the row")
 
-func isRewritten(target *Table, change *schema.Change) bool {
+func isRewritten(target *Target, change *schema.Change) bool {
 	return slices.ContainsFunc(listExistingOIDs(target, change), func(oid pg.OID) bool { return slices.Contains(change.Rewritten, oid) })
 }
 
@@ -32,7 +32,7 @@ func findTableRewrite(change *schema.Change, table pg.OID) (schema.TableRewrite,
 	return change.TableRewrites[index], true
 }
 
-func describeRewrite(target *Table, change *schema.Change) (rewrite schema.Rewrite) {
+func describeRewrite(target *Target, change *schema.Change) (rewrite schema.Rewrite) {
 	for _, tableRewrite := range change.TableRewrites {
 		if target.members[tableRewrite.Table].Table != nil && !target.isOutsideSlice(tableRewrite.Table) {
 			rewrite.FileNode = max(rewrite.FileNode, tableRewrite.FileNode)
@@ -49,7 +49,7 @@ func describeRewrite(target *Table, change *schema.Change) (rewrite schema.Rewri
 }
 
 // awaitTableRewrites omits the changes of the target's sources that the entry table rewrites, and returns those that existed before.
-func (d *changeDescriber) awaitTableRewrites(target *Table) (existingOIDs []pg.OID) {
+func (d *changeDescriber) awaitTableRewrites(target *Target) (existingOIDs []pg.OID) {
 	change := d.details.change
 	isReplaced := isRewritten(target, change)
 	for _, oid := range target.GetSourceOIDs() {
@@ -75,14 +75,14 @@ func (d *changeDescriber) awaitTableRewrite(tableRewrite schema.TableRewrite) {
 }
 
 // omitRows omits the changes of a target until the end of the entry, by awaiting table rewrites that no message has.
-func (d *changeDescriber) omitRows(target *Table) {
+func (d *changeDescriber) omitRows(target *Target) {
 	for _, oid := range target.GetSourceOIDs() {
 		d.awaitTableRewrite(schema.TableRewrite{Table: oid, IsEmpty: true})
 	}
 }
 
 // lacksRewrittenRows reports whether some of the rows that replace those of a target are still to come.
-func (d *changeDescriber) lacksRewrittenRows(target *Table) bool {
+func (d *changeDescriber) lacksRewrittenRows(target *Target) bool {
 	for oid, tableRewrite := range d.details.awaitedTableRewrites {
 		if !tableRewrite.IsEmpty && target.members[oid].Table != nil && !slices.Contains(d.details.change.Created, oid) {
 			return true
@@ -92,7 +92,7 @@ func (d *changeDescriber) lacksRewrittenRows(target *Table) bool {
 }
 
 // isRowReplacementAnnounced reports whether the awaited table rewrite of a source replaces rows that the subscriber has.
-func (d *changeDescriber) isRowReplacementAnnounced(target *Table, source pg.OID) bool {
+func (d *changeDescriber) isRowReplacementAnnounced(target *Target, source pg.OID) bool {
 	return !d.excluded[target.Table.Name] && d.details.awaitedTableRewrites[source].FileNode != 0 && !slices.Contains(d.details.change.Created, source)
 }
 
@@ -166,8 +166,8 @@ func (d *changeDescriber) endsTableRewrite(r *route) bool {
 	return slices.Contains(d.details.rewrittenTargets, r.target) && d.details.change.HasOrigins && r.input.Origin&schema.OriginTableRewrite == 0 && !d.lacksRewrittenRows(r.target)
 }
 
-func (f *Filter) appendTableRewriteEnd(dst []byte, target *Table) []byte {
-	f.details.rewrittenTargets = slices.DeleteFunc(f.details.rewrittenTargets, func(other *Table) bool { return other == target })
+func (f *Filter) appendTableRewriteEnd(dst []byte, target *Target) []byte {
+	f.details.rewrittenTargets = slices.DeleteFunc(f.details.rewrittenTargets, func(other *Target) bool { return other == target })
 	notice := newTableChange(target, target)
 	notice.EndsTableRewrite = true
 	return f.appendTableRewriteNotice(dst, notice)
@@ -177,11 +177,11 @@ func (f *Filter) appendTableRewriteEnd(dst []byte, target *Table) []byte {
 var errNeedsInsertNotice = errors.New("the inserted row is among the rows of the rewrite")
 
 // needsInsertNotice reports whether an insert with the descriptor input may be the first that adds a row to the table rewrite of target.
-func (d *changeDescriber) needsInsertNotice(target *Table, input *schema.Table) bool {
+func (d *changeDescriber) needsInsertNotice(target *Target, input *schema.Table) bool {
 	return slices.Contains(d.details.rewrittenTargets, target) && !slices.Contains(d.details.insertedTargets, target) && input.Origin&schema.OriginTableRewrite == 0
 }
 
-func (f *Filter) appendInsertNotice(dst []byte, target *Table) []byte {
+func (f *Filter) appendInsertNotice(dst []byte, target *Target) []byte {
 	f.details.insertedTargets = append(f.details.insertedTargets, target)
 	notice := newTableChange(target, target)
 	notice.HasInserts = true

@@ -10,8 +10,8 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// Table is one table of a slice.
-type Table struct {
+// Target is one table of a slice.
+type Target struct {
 	// Table has the name and identity of the published relation, and only its published columns.
 	Table         *schema.Table
 	IsPartitioned bool
@@ -53,8 +53,8 @@ type RowFilter struct {
 
 var rowActions = []schema.Action{schema.ActionInsert, schema.ActionUpdate, schema.ActionDelete}
 
-func newTarget(database *schema.Database, relation schema.Relation, publications []*schema.Publication) Table {
-	target := Table{
+func newTarget(database *schema.Database, relation schema.Relation, publications []*schema.Publication) Target {
+	target := Target{
 		IsPartitioned: relation.IsPartitioned, CopyFilters: collectFilters(relation, publications),
 		relation: relation.Table, database: database, actionFilters: map[schema.Action][]RowFilter{},
 	}
@@ -85,7 +85,7 @@ func collectFilters(relation schema.Relation, publications []*schema.Publication
 }
 
 // selectColumns sets Table. If the publications disagree, the first one decides and Check fails.
-func (t *Table) selectColumns(relation schema.Relation, publications []*schema.Publication) {
+func (t *Target) selectColumns(relation schema.Relation, publications []*schema.Publication) {
 	var selected []schema.Column
 	for index, publication := range publications {
 		published, _ := findEntry(publication, relation)
@@ -125,7 +125,7 @@ func isPublishedWithoutList(column schema.Column, hasStoredGenerated bool) bool 
 
 // newDescriptor returns a descriptor of the target with the given columns, whose IsKey comes from
 // source. It has no identity if the columns do not include the whole key of source.
-func (t *Table) newDescriptor(columns []schema.Column, source *schema.Table) *schema.Table {
+func (t *Target) newDescriptor(columns []schema.Column, source *schema.Table) *schema.Table {
 	table := &schema.Table{OID: t.relation.OID, Name: t.relation.Name, Identity: source.Identity, Columns: columns}
 	if source.Identity == schema.IdentityKey && countKeyColumns(columns) < countKeyColumns(source.Columns) {
 		table.Identity = schema.IdentityNone
@@ -145,7 +145,7 @@ func countKeyColumns(columns []schema.Column) (count int) {
 	return count
 }
 
-func (t *Table) setSources(sources []Source) {
+func (t *Target) setSources(sources []Source) {
 	slices.SortFunc(sources, func(a, b Source) int { return cmp.Compare(a.Table.OID, b.Table.OID) })
 	t.Sources = sources
 	commonActions := schema.AllActions
@@ -159,12 +159,12 @@ func (t *Table) setSources(sources []Source) {
 }
 
 // PublishesAllRows reports whether the subscriber follows an action for each of a source's rows in the slice.
-func (t *Table) PublishesAllRows(source Source, action schema.Action) bool {
+func (t *Target) PublishesAllRows(source Source, action schema.Action) bool {
 	return source.Actions&action != 0 && areFiltersEqual(t.actionFilters[action], t.CopyFilters)
 }
 
 // Check returns the reason why the target cannot be replicated, with the remedy, or nil.
-func (t *Table) Check() error {
+func (t *Target) Check() error {
 	if table := t.findNonHeapSource(); table != nil && t.members[table.OID].IsCompressed {
 		return fmt.Errorf("table %s is a chunk of a hypertable that TimescaleDB has compressed, whose changes cannot be decoded: on the publisher, "+
 			"remove the hypertable's compression policy and run decompress_chunk for its chunks, or remove the table from the publication", table.Name)
@@ -176,7 +176,7 @@ func (t *Table) Check() error {
 }
 
 // findNonHeapSource returns a source that has schema.Relation.IsNonHeap, or nil.
-func (t *Table) findNonHeapSource() *schema.Table {
+func (t *Target) findNonHeapSource() *schema.Table {
 	for _, source := range t.Sources {
 		if source.isNonHeap {
 			return source.Table
@@ -187,7 +187,7 @@ func (t *Table) findNonHeapSource() *schema.Table {
 
 // CheckIdentity returns the reason why a published UPDATE or DELETE would stop the subscription,
 // with the remedy, or nil. The target must be a result of ResolveSlice.
-func (t *Table) CheckIdentity() error {
+func (t *Target) CheckIdentity() error {
 	for _, source := range t.Sources {
 		route := t.newRoute(source, source.Table, false)
 		if err := cmp.Or(route.update.identityErr, route.delete.identityErr); err != nil {

@@ -17,7 +17,7 @@ func checkType(column schema.Column) error {
 
 // CheckTypes returns the reason why a value other than NULL in a published column would stop the
 // subscription, or nil.
-func (t *Table) CheckTypes() error {
+func (t *Target) CheckTypes() error {
 	for _, column := range t.Table.Columns {
 		if err := checkType(column); err != nil {
 			return failure.FromError(err, failure.CodeUnsupportedType).WithTable(t.Table.Name)

@@ -111,7 +111,7 @@ func (d *changeDescriber) hasOtherRules(earlier *schema.State, oids []pg.OID) bo
 }
 
 // areRulesEqual compares two results of resolveRules.
-func areRulesEqual(before, after *Table) bool {
+func areRulesEqual(before, after *Target) bool {
 	if before == nil || after == nil {
 		return before == after
 	}
@@ -121,7 +121,7 @@ func areRulesEqual(before, after *Table) bool {
 }
 
 // resolveRules returns the target of a relation, without members and with that relation's actions, or nil.
-func resolveRules(state *schema.State, publications []string, oid pg.OID) *Table {
+func resolveRules(state *schema.State, publications []string, oid pg.OID) *Target {
 	relation, exists := state.Relations.Find(oid)
 	if !exists {
 		return nil

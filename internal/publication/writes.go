@@ -46,7 +46,7 @@ func collectParentActions(state *schema.State, publications []*schema.Publicatio
 }
 
 // DescribeWrites takes the publications of ResolveSlice. It reads the target's row filters through conn, a connection to the publisher.
-func (t *Table) DescribeWrites(ctx context.Context, conn *pgx.Conn, publications []string) (writes Writes, err error) {
+func (t *Target) DescribeWrites(ctx context.Context, conn *pgx.Conn, publications []string) (writes Writes, err error) {
 	selected, _ := selectPublications(t.state, publications)
 	writes.ParentActions = collectParentActions(t.state, selected, t.members[t.Table.OID])
 	for _, source := range t.Sources {

@@ -112,7 +112,7 @@ func describeErasure(anchor pg.Anchor) string {
 // checkPosition admits a subscriber only if its rows are those that this log produces at its position:
 // the log has its anchor, and no entry of its slice between the anchor and the position. If only the
 // latter fails, the subscriber received heartbeats of an erased history, and is told to rewind.
-func (s *subscriptionStream) checkPosition(ctx context.Context, options stream.Options) error {
+func (s *subscriptionStream) checkPosition(ctx context.Context, options stream.Sender) error {
 	position := s.request.Position
 	anchor := position.GetAnchor()
 	requestedAt := time.Now()

@@ -34,8 +34,8 @@ const maxPeerLead = 1500 * time.Millisecond
 // activeStream is a stream that is being admitted or served.
 type activeStream struct {
 	subscription *config.Subscription
-	generation   atomic.Int64                   // 0 until the stream is admitted
-	options      atomic.Pointer[stream.Options] // nil until the stream is admitted
+	generation   atomic.Int64                  // 0 until the stream is admitted
+	options      atomic.Pointer[stream.Sender] // nil until the stream is admitted
 	snapshot     atomic.Pointer[heldSnapshot]
 	startedAt    time.Time
 	cancel       func(cause error)

@@ -113,8 +113,8 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 	return opened.HandleLogError(ctx, err)
 }
 
-func (s *subscriptionStream) buildOptions() (stream.Options, error) {
-	options := stream.Options{
+func (s *subscriptionStream) buildOptions() (stream.Sender, error) {
+	options := stream.Sender{
 		Log: s.log, Relay: s, ToastValues: s.toastValues, Logger: s.logger.With("subscription", s.subscription.Name),
 		IsTwoPhase: s.subscription.IsTwoPhase(), OnCorruption: s.health.recordCorruption,
 	}
@@ -163,7 +163,7 @@ func (s *subscriptionStream) createSlot(ctx context.Context) error {
 }
 
 // checkSubscriber returns nil if the subscriber's rows are those of its slot at the request's position.
-func (s *subscriptionStream) checkSubscriber(ctx context.Context, options stream.Options) error {
+func (s *subscriptionStream) checkSubscriber(ctx context.Context, options stream.Sender) error {
 	name := s.subscription.Name
 	if err := checkDefinition(s.slots.GetSlot(name), s.subscription); err != nil {
 		return err
@@ -174,7 +174,7 @@ func (s *subscriptionStream) checkSubscriber(ctx context.Context, options stream
 	return s.checkPosition(ctx, options)
 }
 
-func (s *subscriptionStream) resumeSlot(ctx context.Context, options *stream.Options) error {
+func (s *subscriptionStream) resumeSlot(ctx context.Context, options *stream.Sender) error {
 	name := s.subscription.Name
 	position := s.request.Position
 	err := s.checkSubscriber(ctx, *options)
@@ -244,7 +244,7 @@ func getReleasedLSN(current slot.Slot) pg.LSN { return min(current.ReleasedLSN, 
 
 // findReleasedPrepare returns a Prepare entry that the slot has given up, if the stream may need more than its verdict
 // and no copy can replace it, or 0.
-func findReleasedPrepare(current slot.Slot, options *stream.Options) pg.LSN {
+func findReleasedPrepare(current slot.Slot, options *stream.Sender) pg.LSN {
 	lsns := options.PreparesToResend
 	if len(options.PendingCopies) > 0 {
 		lsns = options.PreparedLSNs

@@ -65,7 +65,7 @@ type adopter struct {
 	Options
 	*admin.Maintenance
 	publisher    *published.Publisher
-	targets      []publication.Table
+	targets      []publication.Target
 	hasSlot      bool
 	logStartLSN  pg.LSN
 	wasStreaming bool // the built-in subscription was using its slot when the command began
@@ -151,7 +151,7 @@ func (a *adopter) resolveTargets(ctx context.Context) (err error) {
 	return err
 }
 
-func (a *adopter) checkTargets(ctx context.Context, targets []publication.Table) error {
+func (a *adopter) checkTargets(ctx context.Context, targets []publication.Target) error {
 	reasons, err := admin.CheckTables(ctx, a.Store.Conn, published.ListDescriptors(targets))
 	if err != nil {
 		return err

@@ -38,7 +38,7 @@ func (a *adopter) adoptBackup(ctx context.Context) error {
 var errPublishedAndRenamed = errors.New("was published and renamed")
 
 // readSliceAtLSN returns the publisher's schema and the targets at lsn.
-func (a *adopter) readSliceAtLSN(ctx context.Context, lsn pg.LSN) (*schema.State, []publication.Table, error) {
+func (a *adopter) readSliceAtLSN(ctx context.Context, lsn pg.LSN) (*schema.State, []publication.Target, error) {
 	states, err := a.Relays.ReadSubscription(ctx, a.Subscription, relayset.LogRange{StartLSN: lsn, EndLSN: lsn}, nil)
 	if err != nil {
 		return nil, nil, err
@@ -61,7 +61,7 @@ func (a *adopter) resolveBackupTargets(ctx context.Context) error {
 		if err := present.Check(); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(targets, func(earlier publication.Table) bool { return earlier.Table.OID == present.Table.OID }) {
+		if slices.ContainsFunc(targets, func(earlier publication.Target) bool { return earlier.Table.OID == present.Table.OID }) {
 			continue
 		}
 		// The applier would create it beside the backup's table.

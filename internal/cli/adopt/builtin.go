@@ -76,8 +76,8 @@ func (a *adopter) removeLaterTargets(ctx context.Context) {
 		return
 	}
 	if _, targets, err := a.readSliceAtLSN(ctx, a.LSN); err == nil {
-		a.targets = slices.DeleteFunc(a.targets, func(present publication.Table) bool {
-			return !slices.ContainsFunc(targets, func(earlier publication.Table) bool {
+		a.targets = slices.DeleteFunc(a.targets, func(present publication.Target) bool {
+			return !slices.ContainsFunc(targets, func(earlier publication.Target) bool {
 				return earlier.Table.OID == present.Table.OID || earlier.Table.Name == present.Table.Name
 			})
 		})

@@ -55,7 +55,7 @@ func (a *adopter) refuseEarlyDDL(ctx context.Context, position pg.LSN) error {
 }
 
 // listAlteredTables returns the descriptors of targets that differ from those of the checked targets.
-func (a *adopter) listAlteredTables(targets []publication.Table) []*schema.Table {
+func (a *adopter) listAlteredTables(targets []publication.Target) []*schema.Table {
 	isChecked := map[schema.TableID]bool{}
 	for _, target := range a.targets {
 		isChecked[target.Table.ID] = true

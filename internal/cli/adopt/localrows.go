@@ -24,7 +24,7 @@ func (a *adopter) recordComparison(result *verify.Result) {
 	}
 }
 
-func (a *adopter) mayHaveLocalRows(target *publication.Table) bool {
+func (a *adopter) mayHaveLocalRows(target *publication.Target) bool {
 	return a.BuiltInName != "" && !a.isTableEqual[a.publisher.DecodeText(target.Table.Name.String())]
 }
 

@@ -83,7 +83,7 @@ func (a alterations) mayBeNewName(column string, includesNamespace bool) bool {
 }
 
 // refuseReusedNames refuses a built-in subscriber that may have assigned both names of a pending nameReuse.
-func (a *adopter) refuseReusedNames(ctx context.Context, position pg.LSN, state *schema.State, targetsAtPosition []publication.Table) error {
+func (a *adopter) refuseReusedNames(ctx context.Context, position pg.LSN, state *schema.State, targetsAtPosition []publication.Target) error {
 	history, err := a.readNameHistory(ctx, position, state)
 	if err != nil {
 		return newHistoryError(position, err)

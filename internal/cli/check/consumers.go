@@ -101,10 +101,10 @@ const tableAccessSQL = `WITH reachable AS (SELECT oid FROM pg_roles WHERE pg_has
 		AND (relkind = 'r' OR NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'))
 	ORDER BY 2`
 
-func (c *checker) checkConsumerPrivileges(ctx context.Context, conn *pgx.Conn, role string, targets []publication.Table) error {
+func (c *checker) checkConsumerPrivileges(ctx context.Context, conn *pgx.Conn, role string, targets []publication.Target) error {
 	rows, _ := conn.Query(ctx, tableAccessSQL) // CollectRows returns the error
 	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[tableAccess])
-	byOID := map[pg.OID]*publication.Table{}
+	byOID := map[pg.OID]*publication.Target{}
 	isCovered := map[pg.OID]bool{} // the partitions whose rows and columns are all published as those of an ancestor
 	for index := range targets {
 		target := &targets[index]

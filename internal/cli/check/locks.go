@@ -11,7 +11,7 @@ import (
 const copiedTableLockCount, createdTableLockCount = 3, 6
 
 // estimateCopyLockCount counts each partition of the publisher as a table.
-func estimateCopyLockCount(targets []publication.Table) (lockCount int) {
+func estimateCopyLockCount(targets []publication.Target) (lockCount int) {
 	for index := range targets {
 		lockCount += copiedTableLockCount * len(targets[index].Sources)
 	}

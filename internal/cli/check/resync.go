@@ -11,7 +11,7 @@ import (
 )
 
 // checkResyncConfirmations names the tables at which a resync, as after a lost slot, can stop unless it gets a flag.
-func (c *checker) checkResyncConfirmations(ctx context.Context, conn *pgx.Conn, s *subscriber, targets []publication.Table) error {
+func (c *checker) checkResyncConfirmations(ctx context.Context, conn *pgx.Conn, s *subscriber, targets []publication.Target) error {
 	const query = `SELECT EXISTS (SELECT FROM pg_catalog.pg_attribute
 		WHERE attrelid = (SELECT oid FROM pg_catalog.pg_class WHERE relname = $2 AND relnamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1))
 			AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attname::text <> ALL ($3))`

@@ -21,7 +21,7 @@ import (
 type subscriber struct {
 	*config.Subscription
 	server
-	targets []publication.Table
+	targets []publication.Target
 }
 
 func (s *subscriber) countConnections() int {
@@ -150,6 +150,6 @@ func (c *checker) checkSharedCluster(s *subscriber) {
 	}
 }
 
-func (s *subscriber) hasTarget(target publication.Table) bool {
-	return slices.ContainsFunc(s.targets, func(own publication.Table) bool { return own.Table.Name == target.Table.Name })
+func (s *subscriber) hasTarget(target publication.Target) bool {
+	return slices.ContainsFunc(s.targets, func(own publication.Target) bool { return own.Table.Name == target.Table.Name })
 }

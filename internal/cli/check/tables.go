@@ -53,7 +53,7 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 }
 
 // checkStoredRows runs the checks that lock the table, or reports who prevents that.
-func (c *checker) checkStoredRows(ctx context.Context, target *publication.Table) error {
+func (c *checker) checkStoredRows(ctx context.Context, target *publication.Target) error {
 	err := errors.Join(c.checkReadAccess(ctx, target), c.checkToastAccess(ctx, target), c.checkOmittedPartitions(ctx, target))
 	if !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		return err
@@ -64,7 +64,7 @@ func (c *checker) checkStoredRows(ctx context.Context, target *publication.Table
 	return err
 }
 
-func (c *checker) checkReadAccess(ctx context.Context, target *publication.Table) error {
+func (c *checker) checkReadAccess(ctx context.Context, target *publication.Target) error {
 	if canCopy, err := c.checkSystemColumns(ctx, target); !canCopy {
 		return err
 	}
@@ -89,7 +89,7 @@ func (c *checker) checkReadAccess(ctx context.Context, target *publication.Table
 }
 
 // checkSystemColumns reports the further grants for a role that has privileges only on some columns of the table.
-func (c *checker) checkSystemColumns(ctx context.Context, target *publication.Table) (canCopy bool, err error) {
+func (c *checker) checkSystemColumns(ctx context.Context, target *publication.Target) (canCopy bool, err error) {
 	missing, err := publisher.ListUnreadableSystemColumns(ctx, c.publisher.Conn, target.Table.OID)
 	if len(missing) == 0 {
 		return err == nil, err
@@ -103,7 +103,7 @@ func (c *checker) checkSystemColumns(ctx context.Context, target *publication.Ta
 	return true, nil
 }
 
-func (c *checker) checkOmittedPartitions(ctx context.Context, target *publication.Table) error {
+func (c *checker) checkOmittedPartitions(ctx context.Context, target *publication.Target) error {
 	omitted, err := published.FindOmittedPartitions(ctx, c.publisher.Conn, target)
 	if len(omitted.OIDs) > 0 {
 		c.addEncodedFinding(SeverityWarning, fmt.Sprintf("table %s has unlogged or foreign partitions, whose rows are not replicated", target.Table.Name),
@@ -113,12 +113,12 @@ func (c *checker) checkOmittedPartitions(ctx context.Context, target *publicatio
 }
 
 // listUnlockedTargets reports the other targets. Reading their definitions would wait, as for the verdict of a prepared ALTER TABLE.
-func (c *checker) listUnlockedTargets(ctx context.Context, conn *pgx.Conn, s *subscriber) ([]publication.Table, error) {
+func (c *checker) listUnlockedTargets(ctx context.Context, conn *pgx.Conn, s *subscriber) ([]publication.Target, error) {
 	rows, _ := conn.Query(ctx, `SELECT DISTINCT nspname, relname FROM pg_locks l
 		JOIN pg_class c ON c.oid = ANY (l.relation || ARRAY(SELECT pg_partition_ancestors(l.relation)::oid)) JOIN pg_namespace n ON n.oid = relnamespace
 		WHERE mode = 'AccessExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`) // CollectRows returns the error
 	locked, err := pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
-	return slices.DeleteFunc(slices.Clone(s.targets), func(target publication.Table) bool {
+	return slices.DeleteFunc(slices.Clone(s.targets), func(target publication.Target) bool {
 		isLocked := slices.Contains(locked, target.Table.Name)
 		if isLocked {
 			c.addEncodedFinding(SeverityWarning, fmt.Sprintf("table %s was not examined, because it is locked on the subscriber", target.Table.Name), "")

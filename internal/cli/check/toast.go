@@ -10,7 +10,7 @@ import (
 )
 
 // checkToastAccess warns if a row can enter the row filter with a TOAST value that the relay may not read.
-func (c *checker) checkToastAccess(ctx context.Context, target *publication.Table) error {
+func (c *checker) checkToastAccess(ctx context.Context, target *publication.Target) error {
 	var oids []pg.OID
 	for _, source := range target.Sources {
 		if target.CopyFilters != nil && source.Actions&schema.ActionUpdate != 0 && source.Table.Identity == schema.IdentityKey {

@@ -70,7 +70,7 @@ func CreateTables(ctx context.Context, cfg *config.Config, subscription *config.
 }
 
 // listRenamedTables returns the tables of plan that the subscriber has under another name.
-func listRenamedTables(ctx context.Context, subscriber *pgx.Conn, subscription *config.Subscription, targets []publication.Table, plan *Plan) (renamed []schema.TableName, err error) {
+func listRenamedTables(ctx context.Context, subscriber *pgx.Conn, subscription *config.Subscription, targets []publication.Target, plan *Plan) (renamed []schema.TableName, err error) {
 	subscriberStore, err := admin.FindStore(ctx, subscriber, subscription)
 	if subscriberStore == nil {
 		return nil, err

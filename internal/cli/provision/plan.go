@@ -25,7 +25,7 @@ type Plan struct {
 }
 
 // BuildPlan returns the plan for the targets that the subscriber lacks, and for their parents. It changes nothing.
-func BuildPlan(ctx context.Context, publisher *published.Publisher, subscriber *pgx.Conn, publications []string, targets []publication.Table) (*Plan, error) {
+func BuildPlan(ctx context.Context, publisher *published.Publisher, subscriber *pgx.Conn, publications []string, targets []publication.Target) (*Plan, error) {
 	publications, err := publication.EncodeNames(publisher.State, publications)
 	if err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ type OmittedPartitions struct {
 }
 
 // FindOmittedPartitions queries the publisher. It locks no table.
-func FindOmittedPartitions(ctx context.Context, conn *pgx.Conn, target *publication.Table) (omitted OmittedPartitions, err error) {
+func FindOmittedPartitions(ctx context.Context, conn *pgx.Conn, target *publication.Target) (omitted OmittedPartitions, err error) {
 	const query = `WITH RECURSIVE tree (member, parent) AS (
 			SELECT $1::oid, 0::oid UNION SELECT inhrelid, inhparent FROM tree JOIN pg_inherits ON inhparent = member WHERE NOT inhdetachpending)
 		SELECT array_agg(oid), coalesce(string_agg(format(CASE relkind WHEN 'f' THEN 'ALTER TABLE %2$s DETACH PARTITION %1$s;' ELSE 'ALTER TABLE %s SET LOGGED;' END,

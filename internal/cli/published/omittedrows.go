@@ -67,7 +67,7 @@ func (p *Publisher) RequireNoOmittedRows(ctx context.Context, subscription *conf
 	return err
 }
 
-func (p *Publisher) hasLeafRows(ctx context.Context, target *publication.Table, leaves []pg.OID) (bool, error) {
+func (p *Publisher) hasLeafRows(ctx context.Context, target *publication.Target, leaves []pg.OID) (bool, error) {
 	if len(leaves) == 0 {
 		return false, nil
 	}

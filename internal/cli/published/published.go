@@ -88,7 +88,7 @@ func readDatabaseID(ctx context.Context, conn *pgx.Conn) (databaseID string, err
 }
 
 // ResolveTargets returns the tables of a subscription, like publication.ResolveSlice.
-func (p *Publisher) ResolveTargets(subscription *config.Subscription) ([]publication.Table, error) {
+func (p *Publisher) ResolveTargets(subscription *config.Subscription) ([]publication.Target, error) {
 	names, err := publication.EncodeNames(p.State, subscription.Publications)
 	if err != nil {
 		return nil, err
@@ -97,7 +97,7 @@ func (p *Publisher) ResolveTargets(subscription *config.Subscription) ([]publica
 }
 
 // ListDescriptors returns the published columns of each target.
-func ListDescriptors(targets []publication.Table) []*schema.Table {
+func ListDescriptors(targets []publication.Target) []*schema.Table {
 	tables := make([]*schema.Table, len(targets))
 	for index := range targets {
 		tables[index] = targets[index].Table
@@ -121,7 +121,7 @@ func ReadCurrentLSN(ctx context.Context, conn *pgx.Conn) (pg.LSN, error) {
 }
 
 // DescribeParents is publication.DescribeParents for a result of ResolveTargets.
-func (p *Publisher) DescribeParents(subscription *config.Subscription, targets []publication.Table) ([]schema.TableChange, error) {
+func (p *Publisher) DescribeParents(subscription *config.Subscription, targets []publication.Target) ([]schema.TableChange, error) {
 	names, err := publication.EncodeNames(p.State, subscription.Publications)
 	if err != nil {
 		return nil, err

@@ -63,9 +63,9 @@ func ResolveTableNames(ctx context.Context, cfg *config.Config, subscription *co
 }
 
 // SelectTargets returns the targets that have the names that a user typed.
-func (p *Publisher) SelectTargets(targets []publication.Table, typed []string) ([]publication.Table, error) {
+func (p *Publisher) SelectTargets(targets []publication.Target, typed []string) ([]publication.Target, error) {
 	names, err := matchTables(p.decodeTargetNames(targets), typed)
-	return slices.DeleteFunc(targets, func(target publication.Table) bool { return !slices.Contains(names, p.DecodeName(target.Table.Name)) }), err
+	return slices.DeleteFunc(targets, func(target publication.Target) bool { return !slices.Contains(names, p.DecodeName(target.Table.Name)) }), err
 }
 
 // DecodeName converts a table's name from the publisher's encoding to UTF-8.
@@ -73,7 +73,7 @@ func (p *Publisher) DecodeName(name schema.TableName) schema.TableName {
 	return schema.TableName{Namespace: p.DecodeText(name.Namespace), Name: p.DecodeText(name.Name)}
 }
 
-func (p *Publisher) decodeTargetNames(targets []publication.Table) (names []schema.TableName) {
+func (p *Publisher) decodeTargetNames(targets []publication.Target) (names []schema.TableName) {
 	for _, target := range targets {
 		names = append(names, p.DecodeName(target.Table.Name))
 	}

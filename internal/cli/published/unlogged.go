@@ -21,7 +21,7 @@ type UnloggedPartition struct {
 }
 
 // ListUnloggedPartitions queries the publisher, and locks no table. targets are those of the subscription.
-func (p *Publisher) ListUnloggedPartitions(ctx context.Context, subscription *config.Subscription, targets []publication.Table) ([]UnloggedPartition, error) {
+func (p *Publisher) ListUnloggedPartitions(ctx context.Context, subscription *config.Subscription, targets []publication.Target) ([]UnloggedPartition, error) {
 	// From PostgreSQL 19, pg_publication_rel also has the exceptions of FOR ALL TABLES.
 	const query = `WITH RECURSIVE selected AS (SELECT oid, puballtables FROM pg_publication WHERE pubname::text = ANY ($1)),
 		listed AS (SELECT prrelid, (to_jsonb(r) ->> 'prexcept')::bool IS TRUE AS is_exception FROM pg_publication_rel r WHERE prpubid IN (SELECT oid FROM selected)),

@@ -146,7 +146,7 @@ func Compare(ctx context.Context, publisher *published.Publisher, subscriber *pg
 	return &Result{Differences: c.differences, SequenceValues: c.listSequenceValues()}, nil
 }
 
-func (c *comparison) readCatalogs(ctx context.Context, publisher, subscriber *pgx.Conn, targets []publication.Table) (err error) {
+func (c *comparison) readCatalogs(ctx context.Context, publisher, subscriber *pgx.Conn, targets []publication.Target) (err error) {
 	const publisherFormat, subscriberFormat = "read the publisher's schema: %w", "read the subscriber's schema: %w"
 	if c.publisher, err = readCatalog(ctx, publisher); err != nil {
 		return fmt.Errorf(publisherFormat, err)
@@ -154,7 +154,7 @@ func (c *comparison) readCatalogs(ctx context.Context, publisher, subscriber *pg
 	if c.subscriber, err = readCatalog(ctx, subscriber); err != nil {
 		return fmt.Errorf(subscriberFormat, err)
 	}
-	byOID := map[pg.OID]*publication.Table{}
+	byOID := map[pg.OID]*publication.Target{}
 	for position := range targets {
 		byOID[targets[position].Table.OID] = &targets[position]
 	}
@@ -174,7 +174,7 @@ func (c *comparison) readCatalogs(ctx context.Context, publisher, subscriber *pg
 }
 
 // addGeneratedColumns returns targets with the compared generated columns, whose types the applier does not create.
-func (c *comparison) addGeneratedColumns(state *schema.State, targets []publication.Table) []publication.Table {
+func (c *comparison) addGeneratedColumns(state *schema.State, targets []publication.Target) []publication.Target {
 	byOID := map[pg.OID]*table{}
 	for _, compared := range c.tables {
 		byOID[compared.OID] = compared
@@ -194,7 +194,7 @@ func (c *comparison) addGeneratedColumns(state *schema.State, targets []publicat
 
 // selectTables sets tables to the targets, and to those of their partitioned ancestors that the subscriber has or
 // whose partitions are all in the slice.
-func (c *comparison) selectTables(targets map[pg.OID]*publication.Table) {
+func (c *comparison) selectTables(targets map[pg.OID]*publication.Target) {
 	all := slices.SortedFunc(maps.Values(c.publisher.tables), func(left, right *table) int {
 		return cmp.Or(cmp.Compare(c.publisher.computeDepth(right), c.publisher.computeDepth(left)), cmp.Compare(left.Name, right.Name))
 	})
@@ -235,7 +235,7 @@ func (c *catalog) computeDepth(t *table) (depth int) {
 }
 
 // removeUnpublishedColumns keeps the generated columns of a table whose other columns are all published.
-func (c *comparison) removeUnpublishedColumns(targets map[pg.OID]*publication.Table) {
+func (c *comparison) removeUnpublishedColumns(targets map[pg.OID]*publication.Target) {
 	for _, expected := range c.tables {
 		isUnpublished := func(candidate *column) bool {
 			if target := targets[expected.OID]; target != nil {

@@ -49,7 +49,7 @@ func (s *session) classifyError(err error) error {
 }
 
 // describeTarget returns a text that changes with a target's columns, actions or partitions.
-func describeTarget(target *publication.Table) string {
+func describeTarget(target *publication.Target) string {
 	return fmt.Sprint(target.Table.ID, target.IsFullyPublished, target.GetSourceOIDs())
 }
 

@@ -36,7 +36,7 @@ func visitUnloggedPartitions(ctx context.Context, publisher *published.Publisher
 }
 
 // countOmittedRows sets Result.OmittedCount. Those rows are not compared, because no change would follow a repaired one.
-func (c *comparison) countOmittedRows(ctx context.Context, target *publication.Table) error {
+func (c *comparison) countOmittedRows(ctx context.Context, target *publication.Target) error {
 	omitted, err := published.FindOmittedPartitions(ctx, c.publisher.Conn, target)
 	if len(omitted.OIDs) == 0 {
 		return err

@@ -35,7 +35,7 @@ type comparison struct {
 	subscriberTable string   // as SQL, without its inheritance children
 	columnNames     []string // as SQL
 	hasRowFilter    bool
-	target          *publication.Table
+	target          *publication.Target
 	// omittedActions are those whose effects count as no difference (actions.go).
 	omittedActions                schema.Action
 	unpublishedCount              int64
@@ -64,7 +64,7 @@ type side struct {
 	canCompareKeyValues bool
 }
 
-func (s *session) newComparison(ctx context.Context, target *publication.Table, result *Result) (*comparison, error) {
+func (s *session) newComparison(ctx context.Context, target *publication.Target, result *Result) (*comparison, error) {
 	c := &comparison{
 		session: s, table: target.Table, sources: target.Sources, hasRowFilter: target.CopyFilters != nil, target: target, result: result,
 		publisherSide:  side{conn: s.publisher.Conn, keptCondition: "false", exactValues: map[int]string{}, sortedTexts: map[int]string{}, sentColumns: map[int]sentColumn{}},
@@ -116,7 +116,7 @@ func (s *session) newComparison(ctx context.Context, target *publication.Table, 
 	return c, nil
 }
 
-func (c *comparison) readPublisherTable(ctx context.Context, target *publication.Table) (keys [][]string, err error) {
+func (c *comparison) readPublisherTable(ctx context.Context, target *publication.Target) (keys [][]string, err error) {
 	if c.publisherSide.source, err = target.BuildSource(ctx, c.publisher.Conn); err != nil {
 		return nil, err
 	}

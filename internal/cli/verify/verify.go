@@ -120,7 +120,7 @@ type session struct {
 	Options
 	publisher  *published.Publisher
 	subscriber *pgx.Conn
-	targets    []publication.Table
+	targets    []publication.Target
 	storeID    store.ID
 	// timeZone and searchPath are the subscriber's before sessionSettings.
 	timeZone, searchPath string
@@ -227,7 +227,7 @@ func compareRemainingTables(ctx context.Context, options Options, reported map[s
 	if err := s.waitForSubscriber(ctx); err != nil {
 		return err
 	}
-	for _, target := range slices.DeleteFunc(s.targets, func(target publication.Table) bool { return reported[target.Table.Name] }) {
+	for _, target := range slices.DeleteFunc(s.targets, func(target publication.Target) bool { return reported[target.Table.Name] }) {
 		result := s.newResult(&target)
 		err := s.compareTable(ctx, &target, result)
 		if (err != nil || result.DifferenceCount+result.UndecidedCount > 0) && s.isOutdated(ctx, &target) {
@@ -254,23 +254,23 @@ func compareRemainingTables(ctx context.Context, options Options, reported map[s
 }
 
 // isOutdated reports whether the publisher is known to have altered target since the session began.
-func (s *session) isOutdated(ctx context.Context, target *publication.Table) bool {
+func (s *session) isOutdated(ctx context.Context, target *publication.Target) bool {
 	current, err := published.OpenPublisher(ctx, s.Config)
 	if err != nil {
 		return false
 	}
 	defer current.Close(ctx)
 	targets, err := current.ResolveTargets(s.Subscription)
-	return err == nil && !slices.ContainsFunc(targets, func(other publication.Table) bool {
+	return err == nil && !slices.ContainsFunc(targets, func(other publication.Target) bool {
 		return describeTarget(&other) == describeTarget(target) && slices.Equal(other.CopyFilters, target.CopyFilters)
 	})
 }
 
-func (s *session) newResult(target *publication.Table) *Result {
+func (s *session) newResult(target *publication.Target) *Result {
 	return &Result{Subscription: s.Subscription.Name, Table: s.publisher.DecodeText(target.Table.Name.String()), Differences: []Difference{}}
 }
 
-func (s *session) selectTargets() ([]publication.Table, error) {
+func (s *session) selectTargets() ([]publication.Target, error) {
 	targets, err := s.publisher.ResolveTargets(s.Subscription)
 	if err != nil || len(s.Tables) == 0 {
 		return targets, err
@@ -287,7 +287,7 @@ func (s *session) waitForSubscriber(ctx context.Context) error {
 	return s.WaitForLSN(ctx, lsn)
 }
 
-func (s *session) compareTable(ctx context.Context, target *publication.Table, result *Result) error {
+func (s *session) compareTable(ctx context.Context, target *publication.Target, result *Result) error {
 	c, err := s.newComparison(ctx, target, result)
 	if err != nil {
 		return err

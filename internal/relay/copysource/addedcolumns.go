@@ -51,7 +51,7 @@ func (a addedValues) addAddedColumnValue(message entry.Message, descriptors map[
 }
 
 // selectValues returns protocol.TablePlan.AddedValues. A source without a AddedColumnValue message was created with the column.
-func (a addedValues) selectValues(target *publication.Table) map[int16]*protocol.AddedValue {
+func (a addedValues) selectValues(target *publication.Target) map[int16]*protocol.AddedValue {
 	values := map[int16]*protocol.AddedValue{}
 	for _, source := range target.Sources {
 		for _, column := range source.Table.Columns {

@@ -45,7 +45,7 @@ type targetHistory struct {
 	// columnChangeLSNs are those of publication.ColumnsChanged.
 	columnChangeLSNs []pg.LSN
 	// original is the target in the snapshot, or nil if it still has the same partitions and columns.
-	original *publication.Table
+	original *publication.Target
 }
 
 // compareSnapshot reads the log from the snapshot's start LSN up to endLSN.
@@ -183,14 +183,14 @@ func (c *snapshotComparison) addChange(change publication.TargetChange, lsn pg.L
 }
 
 // canAdvance reports whether row changes and the removal of partitions bring the target's rows in the snapshot up to endLSN.
-func (c *snapshotComparison) canAdvance(target *publication.Table, endLSN pg.LSN) bool {
+func (c *snapshotComparison) canAdvance(target *publication.Target, endLSN pg.LSN) bool {
 	lsn := c.targets[target.Table.Name].redefinitionLSN
 	return (lsn == 0 || lsn >= endLSN) && !slices.ContainsFunc(target.Sources, func(source publication.Source) bool { return c.incomplete[source.Table.OID] })
 }
 
 // isUnchanged is canAdvance for a target that has kept its partitions and columns from startLSN on, and whose
 // ranges no later DDL up to readLSN has affected.
-func (c *snapshotComparison) isUnchanged(target *publication.Table, startLSN, endLSN, readLSN pg.LSN) bool {
+func (c *snapshotComparison) isUnchanged(target *publication.Target, startLSN, endLSN, readLSN pg.LSN) bool {
 	hasLSNBelow := func(lsns []pg.LSN, limit pg.LSN) bool {
 		return slices.ContainsFunc(lsns, func(lsn pg.LSN) bool { return startLSN <= lsn && lsn < limit })
 	}
@@ -200,19 +200,19 @@ func (c *snapshotComparison) isUnchanged(target *publication.Table, startLSN, en
 
 // hasChanges reports whether a transaction may have changed the target's rows. OID 0 is that of a
 // failure of all tables.
-func (c *snapshotComparison) hasChanges(target *publication.Table) bool {
+func (c *snapshotComparison) hasChanges(target *publication.Target) bool {
 	return c.written[0] != nil || slices.ContainsFunc(target.Sources, func(source publication.Source) bool { return c.written[source.Table.OID] != nil })
 }
 
 // mayLackValues reports whether a row may have entered the target's filters without a TOAST value.
-func (c *snapshotComparison) mayLackValues(target *publication.Table) bool {
+func (c *snapshotComparison) mayLackValues(target *publication.Target) bool {
 	return target.CopyFilters != nil && slices.ContainsFunc(target.Sources, func(source publication.Source) bool {
 		return c.written[source.Table.OID] != nil && c.written[source.Table.OID].mayLackValues
 	})
 }
 
 // countInserts includes the rows that the target's filters reject.
-func (c *snapshotComparison) countInserts(target *publication.Table) (count int64) {
+func (c *snapshotComparison) countInserts(target *publication.Target) (count int64) {
 	for _, source := range target.Sources {
 		if writes := c.written[source.Table.OID]; writes != nil {
 			count += writes.insertCount
@@ -230,12 +230,12 @@ type stagedRows struct {
 }
 
 // isFinished reports whether a Copy entry at endLSN can install the rows. r may be nil.
-func (r *stagedRows) isFinished(target *publication.Table, endLSN pg.LSN) bool {
+func (r *stagedRows) isFinished(target *publication.Target, endLSN pg.LSN) bool {
 	return r != nil && r.comparison != nil && r.PlanLSN != 0 && r.comparison.isUnchanged(target, r.PlanLSN, endLSN, r.ReadLSN)
 }
 
 // describeReuse tells the applier through plan whether and how to bring the rows up to date.
-func (r *stagedRows) describeReuse(plan *protocol.TablePlan, target *publication.Table) {
+func (r *stagedRows) describeReuse(plan *protocol.TablePlan, target *publication.Target) {
 	if plan.DiscardReason = r.discardReason; r.comparison == nil {
 		return
 	}

@@ -25,9 +25,9 @@ const maxEarlyPrepareSize = 8 << 20
 type switchWriter struct{ *copyPlanner }
 
 // RunSwitch is stream.Run for a request with staged tables. Its last entry is the Copy entry.
-func RunSwitch(ctx context.Context, options stream.Options) error {
-	if err := (&switchWriter{newCopyPlanner(&options)}).writeSwitch(ctx); err != nil {
-		options.ReportCorruption(err)
+func RunSwitch(ctx context.Context, sender stream.Sender) error {
+	if err := (&switchWriter{newCopyPlanner(&sender)}).writeSwitch(ctx); err != nil {
+		sender.ReportCorruption(err)
 		return err
 	}
 	<-ctx.Done() // the applier disconnects once it has committed the copy
@@ -56,7 +56,7 @@ func (w *switchWriter) writeSwitch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isMissing := func(target publication.Table) bool { return !staged[target.Table.Name].isFinished(&target, end.LSN) }
+	isMissing := func(target publication.Target) bool { return !staged[target.Table.Name].isFinished(&target, end.LSN) }
 	if len(staged) != len(selected.targets) || slices.ContainsFunc(selected.targets, isMissing) {
 		return protocol.NewError(protocol.CodeCopyOutdated, "the published tables changed during the copy")
 	}

@@ -10,9 +10,9 @@ import (
 
 // A *ReadError would make the relay mark the slot as lost.
 func TestSnapshotBelowTheFloorLosesNoSlot(t *testing.T) {
-	options := stream.Options{Log: createLog(t), Publications: []string{"items"}}
-	writer := switchWriter{newCopyPlanner(&options)}
-	staged := protocol.StagedTables{Snapshot: protocol.CopySnapshot{OldestActiveLSN: options.Log.GetFloor() - 1}}
+	sender := stream.Sender{Log: createLog(t), Publications: []string{"items"}}
+	writer := switchWriter{newCopyPlanner(&sender)}
+	staged := protocol.StagedTables{Snapshot: protocol.CopySnapshot{OldestActiveLSN: sender.Log.GetFloor() - 1}}
 	discard := func([]byte) error { return nil }
 	if err := writer.sendMissingChanges(t.Context(), &staged, 150, &selection{state: itemState}, discard); err != nil {
 		t.Errorf("snapshot without tables: expected no error, actual %v", err)
@@ -25,7 +25,7 @@ func TestSnapshotBelowTheFloorLosesNoSlot(t *testing.T) {
 }
 
 func TestCopyListsPrepareBelowTheOldestActiveLSN(t *testing.T) {
-	writer := switchWriter{newCopyPlanner(&stream.Options{Log: createLog(t), Publications: []string{"items"}, IsTwoPhase: true})}
+	writer := switchWriter{newCopyPlanner(&stream.Sender{Log: createLog(t), Publications: []string{"items"}, IsTwoPhase: true})}
 	prepares, err := writer.listUnresolvedPrepares(t.Context(), &selection{state: itemState}, &protocol.CopySnapshot{OldestActiveLSN: 180}, 180)
 	if err != nil || len(prepares) != 1 || prepares[0].LSN != 130 {
 		t.Errorf("expected the Prepare entry at 130, actual %v, error %v", prepares, err)

@@ -32,7 +32,7 @@ func mayEnterWithoutValue(update entry.Message) bool {
 
 // canInstall reports whether a Copy entry at endLSN, where state is in force, can install the staged rows of target.
 // It cannot if a row has entered the row filter since their snapshot, and its TOAST value is lost. rows may be nil.
-func (p *copyPlanner) canInstall(ctx context.Context, rows *stagedRows, target *publication.Table, state *schema.State, endLSN pg.LSN) (bool, error) {
+func (p *copyPlanner) canInstall(ctx context.Context, rows *stagedRows, target *publication.Target, state *schema.State, endLSN pg.LSN) (bool, error) {
 	if !rows.isFinished(target, endLSN) {
 		return false, nil
 	}

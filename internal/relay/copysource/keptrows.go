@@ -45,7 +45,7 @@ func (id *changeID) observeMessage(message entry.Message, header *entry.Header) 
 // retainedRowFinder reads the resolved log from the first omitted entry on.
 type retainedRowFinder struct {
 	snapshot    *protocol.CopySnapshot
-	targets     map[pg.OID]*publication.Table
+	targets     map[pg.OID]*publication.Target
 	filter      *publication.Filter // only follows the slice
 	descriptors map[schema.TableID]*schema.Table
 	sources     map[pg.OID]*omittedRows
@@ -58,7 +58,7 @@ type retainedRowFinder struct {
 // sendKeptRows passes to next the changes of the kept rows of the tables that were staged in one snapshot.
 func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, snapshot *protocol.CopySnapshot, names []schema.TableName, endLSN pg.LSN, next stream.MessageHandler) error {
 	finder := &retainedRowFinder{
-		snapshot: snapshot, targets: map[pg.OID]*publication.Table{},
+		snapshot: snapshot, targets: map[pg.OID]*publication.Target{},
 		descriptors: map[schema.TableID]*schema.Table{}, sources: map[pg.OID]*omittedRows{}, seed: maphash.MakeSeed(),
 	}
 	startLSN := w.getOmissionLSN()
@@ -130,7 +130,7 @@ func (w *switchWriter) readOmittedEntries(ctx context.Context, startLSN, endLSN 
 	return stream.ReadRange(ctx, w.GetLogSource(), startLSN, endLSN, r.ProcessMessages)
 }
 
-func newKeptRowsFailure(target *publication.Table) error {
+func newKeptRowsFailure(target *publication.Target) error {
 	return failure.New(failure.CodeCopyRequired, "rows that the subscriber would keep were inserted and then updated or removed while it awaited its copy, "+
 		"which lacks their inserted versions; `pgfanout dump` shows them").WithTable(target.Table.Name)
 }

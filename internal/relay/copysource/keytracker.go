@@ -67,7 +67,7 @@ func (f *bloomFilter) mayContainHash(hash uint64) bool {
 
 // trackedTable is the state of a keyTracker for one table.
 type trackedTable struct {
-	target      *publication.Table
+	target      *publication.Target
 	definition  *schema.Definition // may be nil
 	columnNames [][]byte
 	storedNames []string // those of columnNames that existed at the stream's position

@@ -58,7 +58,7 @@ func (l *tableLoad) addChange(kind entry.MessageKind, oid pg.OID) {
 }
 
 // isReplayable reports whether the logged rows of the target's new partitions can be added to its staged rows.
-func (l *tableLoad) isReplayable(target *publication.Table) bool {
+func (l *tableLoad) isReplayable(target *publication.Target) bool {
 	oids := target.GetSourceOIDs()
 	return !slices.ContainsFunc(oids, func(oid pg.OID) bool { return l.isLoaded[oid] }) ||
 		!slices.ContainsFunc(oids, func(oid pg.OID) bool {

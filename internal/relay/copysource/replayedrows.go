@@ -18,7 +18,7 @@ type trackedRow struct {
 
 // omittedRows has the rows that the omitted inserts have added to one source. Its keys are hashes of the replica identity.
 type omittedRows struct {
-	target     *publication.Table
+	target     *publication.Target
 	source     publication.Source
 	descriptor schema.TableID
 	live       map[uint64][]trackedRow
@@ -33,7 +33,7 @@ type omittedRows struct {
 	hasLaterInsert       bool // that the snapshot lacks
 }
 
-func newOmittedRows(target *publication.Table, source publication.Source, descriptor schema.TableID) *omittedRows {
+func newOmittedRows(target *publication.Target, source publication.Source, descriptor schema.TableID) *omittedRows {
 	return &omittedRows{
 		target: target, source: source, descriptor: descriptor,
 		live: map[uint64][]trackedRow{}, matchedKeys: map[changeID]uint64{}, untrackedKeys: map[uint64]bool{},

@@ -42,7 +42,7 @@ func (s nameSet) newAlteredCollector(next stream.MessageHandler) stream.MessageH
 // selection is the tables that a copy at one LSN includes.
 type selection struct {
 	state   *schema.State
-	targets []publication.Table
+	targets []publication.Target
 	// excluded has the names of targets, and those that such tables had since the position. It is nil
 	// if the copy includes every table.
 	excluded  nameSet
@@ -60,12 +60,12 @@ type selection struct {
 
 // copyPlanner finds in the change log which tables a copy includes, and what their staged rows lack. It sends nothing.
 type copyPlanner struct {
-	*stream.Options
+	*stream.Sender
 	copyErrorClassifier
 }
 
-func newCopyPlanner(options *stream.Options) *copyPlanner {
-	return &copyPlanner{Options: options, copyErrorClassifier: copyErrorClassifier{log: options.Log, observeError: options.ReportCorruption}}
+func newCopyPlanner(sender *stream.Sender) *copyPlanner {
+	return &copyPlanner{Sender: sender, copyErrorClassifier: copyErrorClassifier{log: sender.Log, observeError: sender.ReportCorruption}}
 }
 
 // selectTargets returns the tables that a copy at endLSN must include.
@@ -88,7 +88,7 @@ func (p *copyPlanner) selectTargets(ctx context.Context, endLSN pg.LSN) (*select
 	}
 	excluded := selected.excluded
 	targets, err := publication.ResolveSlice(state, p.Publications)
-	targets = slices.DeleteFunc(targets, func(target publication.Table) bool { return excluded != nil && !excluded[target.Table.Name] })
+	targets = slices.DeleteFunc(targets, func(target publication.Target) bool { return excluded != nil && !excluded[target.Table.Name] })
 	for index := 0; err == nil && index < len(targets); index++ {
 		err = targets[index].Check()
 	}

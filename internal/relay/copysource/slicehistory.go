@@ -25,7 +25,7 @@ type sliceHistory struct {
 type targetVersions struct {
 	*trackedTable
 	// latest is the last version that has been in the slice, or nil. comparisonCount is that of the sliceHistory at that time.
-	latest          *publication.Table
+	latest          *publication.Target
 	comparisonCount int
 	isSource        map[pg.OID]bool // of latest
 	filterChangeLSN pg.LSN          // of the last entry that changes the row filter
@@ -96,7 +96,7 @@ func (h *sliceHistory) compareSlice(createdOIDs []pg.OID) {
 }
 
 // compareVersion disregards a removed partition whose rows the applier deletes for a SchemaChange message.
-func (h *sliceHistory) compareVersion(versions *targetVersions, target *publication.Table) {
+func (h *sliceHistory) compareVersion(versions *targetVersions, target *publication.Target) {
 	if !target.HasSameFilters(versions.latest) {
 		versions.filterChangeLSN = h.header.LSN
 	}
@@ -107,7 +107,7 @@ func (h *sliceHistory) compareVersion(versions *targetVersions, target *publicat
 }
 
 // isRecreated reports whether entry.KeyRecreated applies to the last version of a target.
-func (h *sliceHistory) isRecreated(target *publication.Table) bool {
+func (h *sliceHistory) isRecreated(target *publication.Target) bool {
 	return target.IsFullyPublished && h.firstNames[target.Table.OID] == target.Table.Name &&
 		!slices.ContainsFunc(target.GetSourceOIDs(), func(oid pg.OID) bool { return h.firstNames[oid] == schema.TableName{} })
 }

@@ -39,13 +39,13 @@ type Snapshot struct {
 }
 
 // TakeSnapshot performs step 1. The caller closes the result.
-func TakeSnapshot(ctx context.Context, options stream.Options, resources *CopyResources) (*Snapshot, error) {
-	s := &Snapshot{planner: newCopyPlanner(&options), tables: map[schema.TableName]*copiedTable{}}
-	host, err := options.Relay.GetPrimary()
+func TakeSnapshot(ctx context.Context, sender stream.Sender, resources *CopyResources) (*Snapshot, error) {
+	s := &Snapshot{planner: newCopyPlanner(&sender), tables: map[schema.TableName]*copiedTable{}}
+	host, err := sender.Relay.GetPrimary()
 	if err != nil {
 		return nil, s.planner.classifyAccessError(err)
 	}
-	database := options.Log.GetState().Database
+	database := sender.Log.GetState().Database
 	s.connections = newConnectionPool(resources, func(ctx context.Context) (*pgx.Conn, error) { return host.ConnectForCopy(ctx, database) })
 	if s.conn, err = s.connections.startCopy(ctx); err == nil {
 		err = s.exportSnapshot(ctx)
@@ -60,7 +60,7 @@ func TakeSnapshot(ctx context.Context, options stream.Options, resources *CopyRe
 		s.Close()
 		return nil, err
 	}
-	options.Logger.Info("copy started", "table_count", len(s.tables), "lsn", s.Plan.Snapshot.End.LSN)
+	sender.Logger.Info("copy started", "table_count", len(s.tables), "lsn", s.Plan.Snapshot.End.LSN)
 	return s, nil
 }
 

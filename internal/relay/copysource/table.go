@@ -17,7 +17,7 @@ import (
 
 // copiedTable is a target with the queries that read its rows.
 type copiedTable struct {
-	target            *publication.Table
+	target            *publication.Target
 	scans             []tableScan
 	estimatedRowCount int64
 	staged            *snapshotComparison // nil unless the subscriber has staged rows that it can keep
@@ -86,7 +86,7 @@ func (t *copiedTable) buildRootScans(ctx context.Context, conn *pgx.Conn) error 
 }
 
 // omitLaterSources returns target without the sources that were created after conn's snapshot. COPY FREEZE makes their rows visible in it.
-func omitLaterSources(ctx context.Context, conn *pgx.Conn, target publication.Table) (*publication.Table, error) {
+func omitLaterSources(ctx context.Context, conn *pgx.Conn, target publication.Target) (*publication.Target, error) {
 	rows, _ := conn.Query(ctx, "SELECT pg_catalog.unnest($1::pg_catalog.oid[]) EXCEPT SELECT oid FROM pg_catalog.pg_class", target.GetSourceOIDs())
 	laterOIDs, err := pgx.CollectRows(rows, pgx.RowTo[pg.OID])
 	target.Sources = slices.DeleteFunc(slices.Clone(target.Sources), func(source publication.Source) bool { return slices.Contains(laterOIDs, source.Table.OID) })

@@ -10,7 +10,7 @@ import (
 
 func TestEnumKeyPermitsRefresh(t *testing.T) {
 	table := &schema.Table{Columns: []schema.Column{{Name: "region", IsKey: true, Type: &schema.Type{OID: pg.FirstNormalOID, Kind: schema.KindEnum}}}}
-	copied := copiedTable{target: &publication.Table{Table: table, Sources: []publication.Source{{Table: table}}, IsFullyPublished: true}}
+	copied := copiedTable{target: &publication.Target{Table: table, Sources: []publication.Source{{Table: table}}, IsFullyPublished: true}}
 	if columns := copied.listIdentityColumns(); len(columns) != 1 {
 		t.Errorf("expected one identity column, actual %v", columns)
 	}

@@ -25,15 +25,15 @@ type EntryReader struct {
 	logger        *slog.Logger
 }
 
-func (o *Options) NewEntryReader(ctx context.Context, output MessageHandler) EntryReader {
-	return EntryReader{ctx: ctx, log: logSource{Log: o.Log}, output: output, toastValues: o.ToastValues, beginLargeRow: o.BeginLargeRow, logger: o.Logger}
+func (s *Sender) NewEntryReader(ctx context.Context, output MessageHandler) EntryReader {
+	return EntryReader{ctx: ctx, log: logSource{Log: s.Log}, output: output, toastValues: s.ToastValues, beginLargeRow: s.BeginLargeRow, logger: s.Logger}
 }
 
 // ConnectFilter completes a filter whose output, which it passes to output, is for an applier.
-func (o *Options) ConnectFilter(ctx context.Context, filter *publication.Filter, output MessageHandler) {
-	filter.EntryReader = o.NewEntryReader(ctx, output)
-	filter.KeepsPartitions = o.KeepsPartitions
-	filter.GetLatestState = o.Log.GetState
+func (s *Sender) ConnectFilter(ctx context.Context, filter *publication.Filter, output MessageHandler) {
+	filter.EntryReader = s.NewEntryReader(ctx, output)
+	filter.KeepsPartitions = s.KeepsPartitions
+	filter.GetLatestState = s.Log.GetState
 }
 
 func (r EntryReader) ReadContents(header entry.Header, visit func(entry.Message) error) error {

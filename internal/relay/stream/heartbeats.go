@@ -12,13 +12,13 @@ import (
 var errTransactionFound = errors.New("the stream has a transaction")
 
 // SkipHeartbeats returns the highest position, at most limit, up to which the stream after
-// options.Position has only heartbeats. It sends nothing. The log must have reached limit.
-func SkipHeartbeats(ctx context.Context, options Options, limit pg.LSN) (pg.LSN, error) {
-	if limit == options.Position {
+// sender.Position has only heartbeats. It sends nothing. The log must have reached limit.
+func SkipHeartbeats(ctx context.Context, sender Sender, limit pg.LSN) (pg.LSN, error) {
+	if limit == sender.Position {
 		return limit, nil
 	}
 	var header entry.Header
-	options.Send = func(messages []byte) error {
+	sender.Send = func(messages []byte) error {
 		return entry.ForEachMessage(messages, func(message entry.Message) error {
 			if message.GetKind() != entry.MessageBegin {
 				return nil
@@ -29,14 +29,14 @@ func SkipHeartbeats(ctx context.Context, options Options, limit pg.LSN) (pg.LSN,
 			return errTransactionFound
 		})
 	}
-	options.PreparesToResend = nil
-	if options.IsPaused() {
-		options.PendingCopies = slices.DeleteFunc(slices.Clone(options.PendingCopies), func(pending entry.PendingCopy) bool { return pending.Mode != entry.CopyModeOmit })
+	sender.PreparesToResend = nil
+	if sender.IsPaused() {
+		sender.PendingCopies = slices.DeleteFunc(slices.Clone(sender.PendingCopies), func(pending entry.PendingCopy) bool { return pending.Mode != entry.CopyModeOmit })
 	}
-	err := options.SendEntries(ctx, limit)
+	err := sender.SendEntries(ctx, limit)
 	if errors.Is(err, errTransactionFound) {
-		return max(header.LSN, options.Position), nil
+		return max(header.LSN, sender.Position), nil
 	}
-	options.ReportCorruption(err)
+	sender.ReportCorruption(err)
 	return limit, err
 }

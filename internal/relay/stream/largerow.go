@@ -17,8 +17,8 @@ type logSource struct {
 	keepsRowBlocks bool         // see changelog.Reader.KeepRowBlocks
 }
 
-func (o *Options) GetLogSource() logSource {
-	return logSource{Log: o.Log, beginLargeRow: o.BeginLargeRow}
+func (s *Sender) GetLogSource() logSource {
+	return logSource{Log: s.Log, beginLargeRow: s.BeginLargeRow}
 }
 
 // largeRowScope pairs the calls of a LargeRowHook with those of its results.

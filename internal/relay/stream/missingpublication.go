@@ -18,14 +18,14 @@ const (
 // publicationGuard ends a stream while one of its publications does not exist. The log omits the commits of tables that
 // no publication contains, so there may be no entry at which the subscription could stop.
 type publicationGuard struct {
-	*Options
+	*Sender
 	deadline time.Time // zero while all publications exist
 	endLSN   pg.LSN    // the end of the log when the deadline was found expired, or 0
 }
 
 // newPublicationGuard grants no timeout to a stream that starts without a publication.
-func (o *Options) newPublicationGuard(filter *publication.Filter) *publicationGuard {
-	guard := &publicationGuard{Options: o}
+func (s *Sender) newPublicationGuard(filter *publication.Filter) *publicationGuard {
+	guard := &publicationGuard{Sender: s}
 	if filter.LacksPublication() {
 		guard.deadline = time.Now()
 	}

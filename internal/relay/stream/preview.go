@@ -18,7 +18,7 @@ const previewPollInterval = 20 * time.Millisecond
 var errPreviewAborted = errors.New("the transaction has rolled back")
 
 // SendPreview sends the stream of protocol.Client.OpenPreview from the preview's file, until ctx is done.
-func SendPreview(ctx context.Context, options Options, preview *decode.Preview, file io.ReaderAt) (err error) {
+func SendPreview(ctx context.Context, sender Sender, preview *decode.Preview, file io.ReaderAt) (err error) {
 	var filter *publication.Filter
 	var position rowfile.Position
 	var stored, rows, output []byte
@@ -33,28 +33,28 @@ func SendPreview(ctx context.Context, options Options, preview *decode.Preview, 
 	}
 	for index := 0; err == nil; index++ {
 		var block decode.PreviewBlock
-		if block, err = options.waitForPreviewBlock(ctx, preview, index); err != nil {
+		if block, err = sender.waitForPreviewBlock(ctx, preview, index); err != nil {
 			return err
 		}
-		if state := options.Log.GetState(); filter == nil || filter.GetState().GetLogged() != state {
-			filter = publication.NewFilter(options.Publications, options.ViewState(state), nil)
+		if state := sender.Log.GetState(); filter == nil || filter.GetState().GetLogged() != state {
+			filter = publication.NewFilter(sender.Publications, sender.ViewState(state), nil)
 			filter.SetRowBlockHandler(filterRows)
 		}
 		if output, err = filter.Process(output[:0], encodePreviewEntry(block, index)); err == nil && len(output) > 0 {
-			err = options.Send(output)
+			err = sender.Send(output)
 		}
 	}
 	return err
 }
 
 // waitForPreviewBlock also waits until the log has the changes of publications that precede the block.
-func (o *Options) waitForPreviewBlock(ctx context.Context, preview *decode.Preview, index int) (decode.PreviewBlock, error) {
+func (s *Sender) waitForPreviewBlock(ctx context.Context, preview *decode.Preview, index int) (decode.PreviewBlock, error) {
 	for ; ctx.Err() == nil; _ = task.Sleep(ctx, previewPollInterval) {
 		switch blocks, isAborted := preview.GetBlocks(); {
 		case isAborted:
 			return decode.PreviewBlock{}, errPreviewAborted
 		case index < len(blocks):
-			return blocks[index], o.Log.WaitForLSN(ctx, blocks[index].LSN)
+			return blocks[index], s.Log.WaitForLSN(ctx, blocks[index].LSN)
 		}
 	}
 	return decode.PreviewBlock{}, ctx.Err()

@@ -16,7 +16,7 @@ import (
 // deliveryHistory implements publication.DeliveryHistory.
 type deliveryHistory struct {
 	ctx            context.Context
-	options        *Options
+	sender         *Sender
 	endLSN         pg.LSN // of the filter's state
 	Positions      map[pg.OID]protocol.TablePosition
 	positionStates map[pg.LSN]*schema.State
@@ -26,9 +26,9 @@ type deliveryHistory struct {
 	stableStartLSN, stableEndLSN pg.LSN // between which preparedState has the publications that are in force
 }
 
-func (o *Options) NewDeliveryHistory(ctx context.Context, endLSN pg.LSN) *deliveryHistory {
-	h := &deliveryHistory{ctx: ctx, options: o, endLSN: endLSN, Positions: map[pg.OID]protocol.TablePosition{}, positionStates: map[pg.LSN]*schema.State{}}
-	for _, position := range o.TablePositions {
+func (s *Sender) NewDeliveryHistory(ctx context.Context, endLSN pg.LSN) *deliveryHistory {
+	h := &deliveryHistory{ctx: ctx, sender: s, endLSN: endLSN, Positions: map[pg.OID]protocol.TablePosition{}, positionStates: map[pg.LSN]*schema.State{}}
+	for _, position := range s.TablePositions {
 		h.Positions[position.OID] = position
 	}
 	return h
@@ -42,7 +42,7 @@ func (h *deliveryHistory) ReadDeliveredState(prepareLSN pg.LSN, target pg.OID) (
 		return h.preparedState, nil
 	}
 	h.preparedState, h.stableStartLSN, h.stableEndLSN = nil, prepareLSN, min(prepareLSN+changelog.MaxScanDistance, h.endLSN)
-	err := h.options.visitStates(h.ctx, prepareLSN, h.stableEndLSN, func(visited *schema.State) {
+	err := h.sender.visitStates(h.ctx, prepareLSN, h.stableEndLSN, func(visited *schema.State) {
 		if h.preparedState != nil {
 			h.stableEndLSN = prepareLSN
 		}
@@ -68,7 +68,7 @@ func (h *deliveryHistory) ReadSliceRemoval(prepareLSN pg.LSN, target pg.OID) (pu
 }
 
 func (h *deliveryHistory) VisitTableVersions(table pg.OID, startLSN, endLSN pg.LSN, visit func(*schema.State)) error {
-	return h.options.visitSelectedStates(h.ctx, startLSN, min(endLSN, h.endLSN), visit, func(_ *schema.State, change *schema.Change) bool {
+	return h.sender.visitSelectedStates(h.ctx, startLSN, min(endLSN, h.endLSN), visit, func(_ *schema.State, change *schema.Change) bool {
 		return slices.ContainsFunc(change.Relations, func(relation schema.Relation) bool { return relation.Table.OID == table })
 	})
 }
@@ -84,7 +84,7 @@ func (h *deliveryHistory) ReadRetainedState(lsn pg.LSN) (*schema.State, error) {
 
 func (h *deliveryHistory) readState(lsn pg.LSN) (_ *schema.State, err error) {
 	if lsn = min(lsn, h.endLSN); h.positionStates[lsn] == nil {
-		h.positionStates[lsn], err = h.options.ReadState(h.ctx, lsn)
+		h.positionStates[lsn], err = h.sender.ReadState(h.ctx, lsn)
 	}
 	return h.positionStates[lsn], err
 }

@@ -58,10 +58,10 @@ func BuildResolver(ctx context.Context, log logSource, next MessageHandler) *res
 }
 
 // newOnePhaseHandler returns a MessageHandler that converts the log to the stream of a subscription without two-phase commit.
-func (o *Options) newOnePhaseHandler(ctx context.Context, log logSource, filter *publication.Filter, next MessageHandler) MessageHandler {
+func (s *Sender) newOnePhaseHandler(ctx context.Context, log logSource, filter *publication.Filter, next MessageHandler) MessageHandler {
 	r := BuildResolver(ctx, log, newSkippingFilterHandler(ctx, log, filter, next))
-	r.retention = &prepareRetention{log: log, publications: o.Publications, relay: o.Relay, filter: filter, rejectingStates: map[pg.LSN]*schema.State{}}
-	filter.CanCopyMissingRows = func() bool { return !o.Relay.MayPeerHave(r.Header.PrepareLSN) }
+	r.retention = &prepareRetention{log: log, publications: s.Publications, relay: s.Relay, filter: filter, rejectingStates: map[pg.LSN]*schema.State{}}
+	filter.CanCopyMissingRows = func() bool { return !s.Relay.MayPeerHave(r.Header.PrepareLSN) }
 	return r.ProcessMessages
 }
 

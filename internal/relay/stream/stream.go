@@ -35,8 +35,8 @@ type Relay interface {
 	GetForeignPrepareFloor() pg.LSN
 }
 
-// Options describes a stream.
-type Options struct {
+// Sender describes one stream, and sends it.
+type Sender struct {
 	Log              *changelog.Log
 	Relay            Relay
 	ToastValues      *toast.Values
@@ -66,63 +66,63 @@ type Options struct {
 }
 
 // IsPaused reports whether the next entry must be the Copy entry.
-func (o *Options) IsPaused() bool {
-	return o.Position == 0 || slices.ContainsFunc(o.PendingCopies, entry.PendingCopy.IsPaused)
+func (s *Sender) IsPaused() bool {
+	return s.Position == 0 || slices.ContainsFunc(s.PendingCopies, entry.PendingCopy.IsPaused)
 }
 
 // Run sends the stream until ctx is done or an error occurs. A paused stream sends nothing.
 // A *ReadError or *GapError means that the subscriber cannot continue from this log; a *protocol.Error
 // names a remedy.
-func Run(ctx context.Context, options Options) error {
-	if options.IsPaused() {
+func Run(ctx context.Context, sender Sender) error {
+	if sender.IsPaused() {
 		<-ctx.Done() // the applier disconnects once it has staged the copy
 		return ctx.Err()
 	}
-	err := options.SendEntries(ctx, NoLimit)
-	options.ReportCorruption(err)
+	err := sender.SendEntries(ctx, NoLimit)
+	sender.ReportCorruption(err)
 	return err
 }
 
-func (o *Options) ReportCorruption(err error) {
+func (s *Sender) ReportCorruption(err error) {
 	if errors.Is(err, changelog.ErrCorrupt) {
-		o.OnCorruption(err)
+		s.OnCorruption(err)
 	}
 }
 
 // SendEntries sends PreparesToResend, and then the entries after the position up to limit.
-func (o *Options) SendEntries(ctx context.Context, limit pg.LSN) error {
-	if len(o.PreparesToResend) > 0 && o.PreparesToResend[0] < o.Log.GetFloor() {
-		return o.holdForDeletedPrepare(ctx, o.PreparesToResend[0])
+func (s *Sender) SendEntries(ctx context.Context, limit pg.LSN) error {
+	if len(s.PreparesToResend) > 0 && s.PreparesToResend[0] < s.Log.GetFloor() {
+		return s.holdForDeletedPrepare(ctx, s.PreparesToResend[0])
 	}
-	log := o.GetLogSource()
+	log := s.GetLogSource()
 	log.keepsRowBlocks = true
-	source, err := OpenCursor(ctx, log, o.Position)
+	source, err := OpenCursor(ctx, log, s.Position)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	filter, err := o.newFilter(ctx, o.ViewState(source.Reader.GetState()))
+	filter, err := s.newFilter(ctx, s.ViewState(source.Reader.GetState()))
 	if err != nil {
 		return err
 	}
-	send := o.newTwoPhaseHandler(o.Send)
+	send := s.newTwoPhaseHandler(s.Send)
 	output := newSkippingFilterHandler(ctx, log, filter, send)
-	if !o.IsTwoPhase {
-		send, output = o.Send, o.newOnePhaseHandler(ctx, log, filter, o.Send)
+	if !s.IsTwoPhase {
+		send, output = s.Send, s.newOnePhaseHandler(ctx, log, filter, s.Send)
 	}
-	o.ConnectFilter(ctx, filter, send)
-	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return o.ReadState(ctx, lsn) }
-	filter.SetDeliveryHistory(o.NewDeliveryHistory(ctx, o.Position))
-	if err := ReadPrepares(ctx, log, o.PreparesToResend, output); err != nil {
+	s.ConnectFilter(ctx, filter, send)
+	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return s.ReadState(ctx, lsn) }
+	filter.SetDeliveryHistory(s.NewDeliveryHistory(ctx, s.Position))
+	if err := ReadPrepares(ctx, log, s.PreparesToResend, output); err != nil {
 		return err
 	}
 	filter.ReadEarlierState = nil
 	filter.SetDeliveryHistory(nil)
-	filter.VisitStates = o.newStateVisitor(ctx)
+	filter.VisitStates = s.newStateVisitor(ctx)
 	if limit != NoLimit {
 		return source.ReadUntil(ctx, limit, output)
 	}
-	guard := o.newPublicationGuard(filter)
+	guard := s.newPublicationGuard(filter)
 	return source.ReadUntil(ctx, limit, func(messages []byte) error {
 		if err := output(messages); err != nil {
 			return err
@@ -133,10 +133,10 @@ func (o *Options) SendEntries(ctx context.Context, limit pg.LSN) error {
 
 // holdForDeletedPrepare replaces a Prepare entry that the log no longer has with one that holds the stream. The copy
 // names no table: it has those of the transaction if that commits (see findExcluded), and none if it rolls back.
-func (o *Options) holdForDeletedPrepare(ctx context.Context, lsn pg.LSN) error {
+func (s *Sender) holdForDeletedPrepare(ctx context.Context, lsn pg.LSN) error {
 	messages := entry.AppendBegin(nil, &entry.Header{Kind: entry.Prepare, LSN: lsn, EndLSN: lsn + 1})
 	required := entry.CopyRequired{Reason: "the change log no longer has the transaction that was prepared at LSN " + lsn.String(), Mode: entry.CopyModePause}
-	if err := o.Send(entry.AppendEnd(entry.AppendCopyRequired(messages, required))); err != nil {
+	if err := s.Send(entry.AppendEnd(entry.AppendCopyRequired(messages, required))); err != nil {
 		return err
 	}
 	<-ctx.Done()
@@ -144,17 +144,17 @@ func (o *Options) holdForDeletedPrepare(ctx context.Context, lsn pg.LSN) error {
 }
 
 // newFilter returns a filter for the slice that is in force at the position of a stream that is not held.
-func (o *Options) newFilter(ctx context.Context, state *schema.State) (*publication.Filter, error) {
-	filter := publication.NewFilter(o.Publications, state, nil)
+func (s *Sender) newFilter(ctx context.Context, state *schema.State) (*publication.Filter, error) {
+	filter := publication.NewFilter(s.Publications, state, nil)
 	var omitted []schema.TableName
 	earlierStates := map[pg.LSN]*schema.State{0: state}
-	for _, pending := range o.PendingCopies {
+	for _, pending := range s.PendingCopies {
 		if pending.Mode == entry.CopyModeOmit {
 			omitted = append(omitted, pending.Table)
 			continue
 		}
 		if earlierStates[pending.LSN] == nil {
-			earlierState, err := o.ReadState(ctx, pending.LSN)
+			earlierState, err := s.ReadState(ctx, pending.LSN)
 			if err != nil {
 				return nil, err
 			}
@@ -167,16 +167,16 @@ func (o *Options) newFilter(ctx context.Context, state *schema.State) (*publicat
 }
 
 // ViewState converts a state of the log to the subscription's. Every filter and slice of a stream starts from its result.
-func (o *Options) ViewState(state *schema.State) *schema.State {
-	return publication.ViewState(state, o.Publications, o.KeepsPartitions)
+func (s *Sender) ViewState(state *schema.State) *schema.State {
+	return publication.ViewState(state, s.Publications, s.KeepsPartitions)
 }
 
 // ReadState returns the subscription's schema after the entries that end at or below lsn.
-func (o *Options) ReadState(ctx context.Context, lsn pg.LSN) (*schema.State, error) {
-	source, err := OpenCursor(ctx, logSource{Log: o.Log}, lsn)
+func (s *Sender) ReadState(ctx context.Context, lsn pg.LSN) (*schema.State, error) {
+	source, err := OpenCursor(ctx, logSource{Log: s.Log}, lsn)
 	if err != nil {
 		return nil, err
 	}
 	defer source.Close()
-	return o.ViewState(source.Reader.GetState()), nil
+	return s.ViewState(source.Reader.GetState()), nil
 }

@@ -70,34 +70,34 @@ func createLog(t *testing.T) *changelog.Log {
 
 func TestStreamEntries(t *testing.T) {
 	for name, test := range map[string]struct {
-		options  Options
+		sender   Sender
 		expected string
 	}{
 		"two-phase": {
-			Options{IsTwoPhase: true, Position: 130, PreparedLSNs: []pg.LSN{100, 110}}, "p130 before_schema c140 ordinary r150 k170 k190",
+			Sender{IsTwoPhase: true, Position: 130, PreparedLSNs: []pg.LSN{100, 110}}, "p130 before_schema c140 ordinary r150 k170 k190",
 		},
 		"prepares to resend": {
-			Options{IsTwoPhase: true, Position: 150, PreparesToResend: []pg.LSN{100, 130}}, "p100 resolved undone p130 before_schema r150 k190",
+			Sender{IsTwoPhase: true, Position: 150, PreparesToResend: []pg.LSN{100, 130}}, "p100 resolved undone p130 before_schema r150 k190",
 		},
 		"prepare to resend outside the slice": {
-			Options{IsTwoPhase: true, Position: 150, PreparesToResend: []pg.LSN{100}, PendingCopies: []entry.PendingCopy{{Table: itemTable.Name, Mode: entry.CopyModeOmit}}}, "",
+			Sender{IsTwoPhase: true, Position: 150, PreparesToResend: []pg.LSN{100}, PendingCopies: []entry.PendingCopy{{Table: itemTable.Name, Mode: entry.CopyModeOmit}}}, "",
 		},
 		"verdict in a later buffer": {
-			Options{IsTwoPhase: true, Position: 1}, "p100 resolved undone p110 resolved cached p120 resolved large p130 before_schema c140 ordinary r150 k160 k170 k190",
+			Sender{IsTwoPhase: true, Position: 1}, "p100 resolved undone p110 resolved cached p120 resolved large p130 before_schema c140 ordinary r150 k160 k170 k190",
 		},
 		"at commit": {
-			Options{Position: 1}, "c140 ordinary c160 large c170 cached c190 before_schema",
+			Sender{Position: 1}, "c140 ordinary c160 large c170 cached c190 before_schema",
 		},
 		"at commit, prepared before the position": {
-			Options{Position: 150}, "c160 large c170 cached c190 before_schema",
+			Sender{Position: 150}, "c160 large c170 cached c190 before_schema",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var received []string
-			options := test.options
-			options.Log = createLog(t)
-			options.Publications = []string{"items"}
-			options.Send = func(messages []byte) error {
+			sender := test.sender
+			sender.Log = createLog(t)
+			sender.Publications = []string{"items"}
+			sender.Send = func(messages []byte) error {
 				return entry.ForEachMessage(messages, func(message entry.Message) (err error) {
 					var header entry.Header
 					var row entry.Row
@@ -116,7 +116,7 @@ func TestStreamEntries(t *testing.T) {
 					return err
 				})
 			}
-			err := Run(t.Context(), options)
+			err := Run(t.Context(), sender)
 			if gap, isGap := errors.AsType[*GapError](err); !isGap || gap.LSN != 200 {
 				t.Errorf("expected a gap at 200, actual error %v", err)
 			}

@@ -13,12 +13,12 @@ import (
 	"pgfanout/internal/publication"
 )
 
-func resolveSliceAt(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) (*schema.State, []publication.Table, error) {
+func resolveSliceAt(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) (*schema.State, []publication.Target, error) {
 	encodedPublications, err := publication.EncodeNames(log.GetState(), publications)
 	if err != nil {
 		return nil, nil, err
 	}
-	state, err := (&Options{Log: log, Publications: encodedPublications, KeepsPartitions: keepsPartitions}).ReadState(ctx, lsn)
+	state, err := (&Sender{Log: log, Publications: encodedPublications, KeepsPartitions: keepsPartitions}).ReadState(ctx, lsn)
 	if err != nil {
 		return nil, nil, err
 	}

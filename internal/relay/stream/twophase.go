@@ -13,10 +13,10 @@ import (
 )
 
 // newStateVisitor returns a visitor that reads the log only if the slice may have changed since the PREPARE.
-func (o *Options) newStateVisitor(ctx context.Context) publication.StateVisitor {
+func (s *Sender) newStateVisitor(ctx context.Context) publication.StateVisitor {
 	return func(prepareLSN, stableLSN pg.LSN, visit func(*schema.State)) (isComplete bool, err error) {
-		if stableLSN = max(stableLSN, o.Position); prepareLSN < stableLSN {
-			err = o.visitStates(ctx, prepareLSN, stableLSN, visit)
+		if stableLSN = max(stableLSN, s.Position); prepareLSN < stableLSN {
+			err = s.visitStates(ctx, prepareLSN, stableLSN, visit)
 		}
 		if errors.Is(err, changelog.ErrBelowFloor) {
 			return false, nil
@@ -26,19 +26,19 @@ func (o *Options) newStateVisitor(ctx context.Context) publication.StateVisitor 
 }
 
 // visitStates visits the state at startLSN, and each up to endLSN for which publication.MayAffectOtherTables holds.
-func (o *Options) visitStates(ctx context.Context, startLSN, endLSN pg.LSN, visit func(*schema.State)) error {
-	return o.visitSelectedStates(ctx, startLSN, endLSN, visit, func(previous *schema.State, change *schema.Change) bool {
-		return publication.MayAffectOtherTables(previous, change, o.Publications)
+func (s *Sender) visitStates(ctx context.Context, startLSN, endLSN pg.LSN, visit func(*schema.State)) error {
+	return s.visitSelectedStates(ctx, startLSN, endLSN, visit, func(previous *schema.State, change *schema.Change) bool {
+		return publication.MayAffectOtherTables(previous, change, s.Publications)
 	})
 }
 
-func (o *Options) visitSelectedStates(ctx context.Context, startLSN, endLSN pg.LSN, visit func(*schema.State), isSelected func(*schema.State, *schema.Change) bool) error {
-	source, err := OpenCursor(ctx, logSource{Log: o.Log, keepsRowBlocks: true}, startLSN)
+func (s *Sender) visitSelectedStates(ctx context.Context, startLSN, endLSN pg.LSN, visit func(*schema.State), isSelected func(*schema.State, *schema.Change) bool) error {
+	source, err := OpenCursor(ctx, logSource{Log: s.Log, keepsRowBlocks: true}, startLSN)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	state := o.ViewState(source.Reader.GetState())
+	state := s.ViewState(source.Reader.GetState())
 	visit(state)
 	visitMessage := func(message entry.Message) error {
 		if message.GetKind() != entry.MessageSchema {
@@ -69,14 +69,14 @@ type twoPhaseEditor struct {
 	heldBegin        []byte                   // of a verdict that is not awaited, if the last buffer ended with it
 }
 
-func (o *Options) newTwoPhaseHandler(next MessageHandler) MessageHandler {
+func (s *Sender) newTwoPhaseHandler(next MessageHandler) MessageHandler {
 	editor := &twoPhaseEditor{
-		isResolved: o.Log.HasVerdict, marksAllResolved: o.MarksAllResolved, isAwaited: map[pg.LSN]bool{}, unmarkedBegins: map[pg.LSN]entry.Message{},
+		isResolved: s.Log.HasVerdict, marksAllResolved: s.MarksAllResolved, isAwaited: map[pg.LSN]bool{}, unmarkedBegins: map[pg.LSN]entry.Message{},
 	}
-	for _, lsn := range o.PreparedLSNs {
+	for _, lsn := range s.PreparedLSNs {
 		editor.isAwaited[lsn] = true
 	}
-	for _, lsn := range o.PreparesToResend { // the filter may omit them
+	for _, lsn := range s.PreparesToResend { // the filter may omit them
 		delete(editor.isAwaited, lsn)
 	}
 	return func(messages []byte) error {
