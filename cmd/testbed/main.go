@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage: true, SilenceErrors: true,
 	}
 	root.AddCommand(
-		newBenchCommand(),
+		newBenchCommand(), newConsumerBenchCommand(),
 		newCompareCommand(),
 		newCompatCommand(),
 		newDemoCommand(),
