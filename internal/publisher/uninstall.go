@@ -14,8 +14,13 @@ func HasTables(ctx context.Context, conn *pgx.Conn) (bool, error) {
 // ListTables returns the qualified names of the tables that CreateTables creates.
 func ListTables() ([]string, error) { return publisherSchema.ListTables() }
 
-// DropTables reverses CreateTables.
-func DropTables(ctx context.Context, conn *pgx.Conn) error { return publisherSchema.Remove(ctx, conn) }
+// DropTables reverses CreateTables and CreateConsumerView.
+func DropTables(ctx context.Context, conn *pgx.Conn) error {
+	if err := dropConsumerView(ctx, conn); err != nil {
+		return err
+	}
+	return publisherSchema.Remove(ctx, conn)
+}
 
 // ListPhysicalSlots returns the slots that any relay of conn's database has on conn's server.
 func ListPhysicalSlots(ctx context.Context, conn *pgx.Conn) ([]PhysicalSlot, error) {

@@ -110,6 +110,12 @@ func (c consumerRelay) Synchronize(ctx context.Context, log *changelog.Log) erro
 	return nil
 }
 
+func (c consumerRelay) CreateSlotView(ctx context.Context) error {
+	return c.hosts.UsePrimary(context.WithoutCancel(ctx), func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+		return publisher.CreateConsumerView(ctx, conn)
+	})
+}
+
 func (c consumerRelay) IsHeldByPeer(ctx context.Context, current slot.Slot) bool {
 	for _, peer := range c.peers.Poll(context.WithoutCancel(ctx)) { // a canceled poll would show every peer as unreachable
 		if peer.Name == current.Consumer.Holder.Relay && peer.Err == nil {

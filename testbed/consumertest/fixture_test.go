@@ -197,8 +197,13 @@ func (f *fixture) waitForSlot(name string, state protocol.State, minConfirmedLSN
 // waitForValue waits until a query returns the expected text.
 func (f *fixture) waitForValue(database topology.Database, query, expected string) {
 	f.t.Helper()
+	f.waitForValueAt(database.GetDSN(), query, expected)
+}
+
+func (f *fixture) waitForValueAt(dsn, query, expected string) {
+	f.t.Helper()
 	f.waitUntil(func(ctx context.Context) error {
-		actual, err := topology.QueryValue[string](ctx, database.GetDSN(), "SELECT coalesce(("+query+")::text, '')")
+		actual, err := topology.QueryValue[string](ctx, dsn, "SELECT coalesce(("+query+")::text, '')")
 		if err == nil && actual != expected {
 			err = fmt.Errorf("%s: expected %q, actual %q", query, expected, actual)
 		}

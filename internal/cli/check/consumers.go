@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +34,11 @@ func (c *checker) checkConsumer(ctx context.Context, consumer *config.Consumer) 
 		} else if err := targets[index].CheckTypes(); err != nil {
 			c.addEncodedFinding(SeverityWarning, "only NULL can be replicated in "+err.Error(), "")
 		}
+	}
+	if _, _, err := publisher.CheckConsumerView(ctx, c.publisher.Conn); errors.Is(err, publisher.ErrConsumerSchema) {
+		c.addFinding(SeverityWarning, err.Error(), "as a superuser, drop any such schema, and run CREATE SCHEMA "+publisher.ConsumerSchema+" AUTHORIZATION RELAY_ROLE;")
+	} else if err != nil {
+		return "", err
 	}
 	if err := c.config.RequireConsumerKeys(consumer); err != nil {
 		return "", err
@@ -97,7 +103,7 @@ const tableAccessSQL = `WITH reachable AS (SELECT oid FROM pg_roles WHERE pg_has
 		ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 			AND has_column_privilege(c.oid, attnum, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')),
 		row_security_active(c.oid)
-	FROM pg_class c WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't'
+	FROM pg_class c WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't' AND relnamespace::regnamespace::text <> '` + publisher.ConsumerSchema + `'
 		AND (relkind = 'r' OR NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'))
 	ORDER BY 2`
 

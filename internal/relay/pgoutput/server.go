@@ -61,6 +61,8 @@ type Relay interface {
 	GetOldestActiveLSN(log *changelog.Log) (pg.LSN, error)
 	// Synchronize returns when log has all WAL that existed on the publisher at the call.
 	Synchronize(ctx context.Context, log *changelog.Log) error
+	// CreateSlotView calls publisher.CreateConsumerView on the primary.
+	CreateSlotView(ctx context.Context) error
 	// CheckPreferred returns an error if this relay has fallen behind another that can serve the named slot, or any slot for "".
 	CheckPreferred(name string) error
 	// RecordCorruption receives each error of reading the log.

@@ -3,6 +3,7 @@ package pgoutput
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -11,8 +12,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
+	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/pgoutput/command"
 	"pgfanout/internal/relay/pgoutput/slots"
 	"pgfanout/internal/relay/pgoutput/upstream"
@@ -142,7 +145,30 @@ func (s *session) connectUpstream(sessionCtx context.Context) (*upstream.Session
 		return nil, s.server.convertConnectError(err)
 	}
 	s.upstream.Store(opened)
-	return opened, sessionCtx.Err() // interruptIO may have missed the connection
+	if err := sessionCtx.Err(); err != nil { // interruptIO may have missed the connection
+		return nil, err
+	}
+	return opened, s.addSlotView(ctx, opened)
+}
+
+// addSlotView makes the unqualified name pg_replication_slots denote the consumer's slots. A relay that may not create that view
+// still serves the clients that do not need it.
+func (s *session) addSlotView(ctx context.Context, opened *upstream.Session) error {
+	err := s.server.Relay.CreateSlotView(ctx)
+	if errors.Is(err, publisher.ErrConsumerSchema) {
+		s.server.logFailure(ctx, "consumer "+s.consumer.Name, err)
+		return nil
+	}
+	if err == nil {
+		_, err = opened.QueryValue(fmt.Sprintf(`SELECT pg_catalog.set_config('%s', %s, false), pg_catalog.set_config('search_path',
+			pg_catalog.concat_ws(', ', '%s, pg_catalog', nullif(pg_catalog.current_setting('search_path'), '')), false)`,
+			publisher.ConsumerSetting, pg.QuoteLiteral(s.consumer.Name), publisher.ConsumerSchema))
+	}
+	if err != nil {
+		s.closeUpstream()
+		return s.server.newUnavailableError(err)
+	}
+	return nil
 }
 
 // cancelQuery performs a cancel request.

@@ -19,9 +19,11 @@ import (
 	"time"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/pgoutput/wire"
 	"pgfanout/internal/relay/slotstore"
 )
 
@@ -79,7 +81,7 @@ func (m *Manager) ListSlots(consumer string) (slots []slot.Slot) {
 }
 
 // Supervise reports the streams' progress, ends the leases that have lost their slots, finds the transactions that a failover
-// has erased, and drops the temporary slots that an earlier process of this relay has left.
+// has erased, and releases the slots that an earlier process of this relay has held.
 func (m *Manager) Supervise(ctx context.Context) (err error) {
 	m.mutex.Lock()
 	leases := slices.Collect(maps.Values(m.leases))
@@ -103,20 +105,20 @@ func (m *Manager) Supervise(ctx context.Context) (err error) {
 		err = errors.Join(err, m.checkSentAnchor(ctx, name, log))
 	}
 	for _, current := range m.store.ListSlots() {
-		if current.Consumer.IsTemporary && current.Consumer.Holder.Relay == m.relayName && !m.IsHeld(current.Name) {
-			err = errors.Join(err, m.dropAbandoned(ctx, current.Name))
+		if current.Consumer.Holder.Relay == m.relayName && !m.IsHeld(current.Name) {
+			err = errors.Join(err, m.releaseAbandoned(ctx, current.Name))
 		}
 	}
 	return err
 }
 
-// dropAbandoned relies on Acquire, which drops a temporary slot whose holder has ended.
-func (m *Manager) dropAbandoned(ctx context.Context, name string) error {
+// releaseAbandoned removes a holder that has ended from the row. Acquire drops the slot if it is temporary.
+func (m *Manager) releaseAbandoned(ctx context.Context, name string) error {
 	lease, err := m.Acquire(ctx, Request{Name: name, Revoke: func(error) {}})
 	if err == nil {
 		return lease.Release(ctx)
 	}
-	if m.store.GetSlot(name).Generation == 0 {
+	if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedObject, wire.CodeObjectInUse) {
 		return nil
 	}
 	return err
