@@ -2,10 +2,12 @@ package consumertest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 
 	"pgfanout/internal/base/pg"
@@ -82,6 +84,38 @@ func TestRelaysShareSlots(t *testing.T) {
 	go successor.Close()
 	f.runCommand(dropper, "DROP_REPLICATION_SLOT items WAIT")
 	f.waitForSlotNames("")
+}
+
+// A slot's position can be beyond the change log of the relay to which its client moves.
+func TestLaggingRelayKeepsSlot(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, topology.Options{RelayCount: 2})
+	lagging, current := f.Relays[0], f.Relays[1]
+	requireNoError(t, lagging.Start())
+	client := f.connectClient(lagging)
+	f.waitForValue(f.Publisher, "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'", "1")
+	senderPID, err := topology.QueryValue[int](f.ctx, f.Publisher.GetDSN(), "SELECT pid FROM pg_stat_replication")
+	requireNoError(t, err)
+	f.startRelays()
+	creator := f.connectClient(current)
+	requireNoError(t, syscall.Kill(senderPID, syscall.SIGSTOP))
+	_, err = creator.RunCommand(f.ctx, "CREATE_REPLICATION_SLOT items LOGICAL pgoutput")
+	requireNoError(t, errors.Join(err, client.StartStream(f.ctx, "items", 0, textOptions...), syscall.Kill(senderPID, syscall.SIGCONT)))
+	client.Close()
+	f.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
+	f.requireMessages(f.readAll(f.startStream("items", 0, textOptions, current)), "B I1 C")
+}
+
+// A client that does not read delays neither another stream nor the relay's stop.
+func TestStalledClient(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, topology.Options{})
+	f.createSlot("stalled")
+	f.createSlot("reading")
+	f.startStream("stalled", 0, textOptions)
+	f.Publisher.MustExec(t, "INSERT INTO item VALUES (1, repeat('x', 30000000)), (2, repeat('y', 30000000))")
+	f.requireMessages(f.readAll(f.startStream("reading", 0, textOptions)), "B I1 I2 C")
+	requireNoError(t, f.Relays[0].Stop(f.ctx))
 }
 
 func (f *fixture) readFloorLSN(ctx context.Context) (pg.LSN, error) {

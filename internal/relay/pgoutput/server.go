@@ -31,7 +31,6 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/config"
-	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/pgoutput/slots"
 	"pgfanout/internal/relay/pgoutput/snapshot"
@@ -55,8 +54,6 @@ type Relay interface {
 	GetConfig() *config.Config
 	// GetPrimary returns the primary whose WAL the change log continues.
 	GetPrimary() (hosts.Primary, error)
-	// GetHistory returns the timelines of the change log.
-	GetHistory() publisher.History
 	// GetOldestActiveLSN returns a position in log below which every transaction has ended.
 	GetOldestActiveLSN(log *changelog.Log) (pg.LSN, error)
 	// Synchronize returns when log has all WAL that existed on the publisher at the call.

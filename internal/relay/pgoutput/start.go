@@ -100,7 +100,7 @@ func (s *session) authorizePublications(log *changelog.Log, clientEncoding strin
 }
 
 func (s *session) streamSlot(ctx context.Context, lease *slots.Lease, start command.StartReplication, options changestream.Options) error {
-	progress, err := lease.StartStream(ctx, slots.StartRequest{LSN: start.LSN, IsTwoPhase: start.IsTwoPhase, Log: options.Log, History: s.server.Relay.GetHistory()})
+	progress, err := lease.StartStream(ctx, slots.StartRequest{LSN: start.LSN, IsTwoPhase: start.IsTwoPhase, Log: options.Log})
 	if err != nil {
 		return err
 	}

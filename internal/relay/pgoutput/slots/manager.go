@@ -22,6 +22,7 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/pgoutput/wire"
 	"pgfanout/internal/relay/slotstore"
@@ -31,6 +32,8 @@ import (
 type Relay interface {
 	// GetCurrentLog returns the change log if it has been checked against the WAL of the reachable primary.
 	GetCurrentLog() (*changelog.Log, error)
+	// GetHistory returns the timelines of the change log.
+	GetHistory() publisher.History
 	// IsHeldByPeer asks the relay of the slot's holder, and is false if that does not answer.
 	IsHeldByPeer(ctx context.Context, current slot.Slot) bool
 	// IsAnchorErased reports whether the history of log lacks a transaction that was sent at sentAt. An error means that this is unknown.

@@ -1,6 +1,7 @@
 package slots
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/pgoutput/changestream"
 )
@@ -31,9 +31,8 @@ type Stream struct {
 type StartRequest struct {
 	LSN        pg.LSN
 	IsTwoPhase bool
-	// Log is current. If it ends below LSN, then so did the publisher's WAL after the command had arrived.
-	Log     *changelog.Log
-	History publisher.History // of Log
+	// Log ends below LSN only if the publisher's WAL did so after the command had arrived. It may end below the confirmed position.
+	Log *changelog.Log
 }
 
 // StartStream admits a client's position, or marks the slot as lost if that position is not part of the publisher's history.
@@ -43,20 +42,29 @@ func (l *Lease) StartStream(ctx context.Context, request StartRequest) (*Stream,
 		return nil, err
 	}
 	s := &Stream{lease: l}
-	err := l.changeSlot(ctx, func(current *slot.Slot) {
-		*current = l.addProgress(*current)
+	err := l.updateRow(ctx, func(current slot.Slot) (slot.Slot, error) {
+		// The row may come from a successor of the log's primary, whose timeline the history lacks.
+		history := m.relay.GetHistory()
+		log, err := m.relay.GetCurrentLog()
+		if err == nil && (log != request.Log || history.GetTimeline() != m.relay.GetHistory().GetTimeline()) {
+			err = changelog.ErrClosed
+		}
+		if err = cmp.Or(err, l.checkHolder(current)); err != nil {
+			return current, err
+		}
+		current = l.addProgress(current)
 		s.StartLSN = max(request.LSN, current.ConfirmedLSN)
 		state := &current.Consumer
 		// Some clients request one byte more than a position that they have received, and records are aligned.
-		position := pg.Position{Timeline: state.Timeline, LSN: s.StartLSN &^ 7}
-		if !request.History.Contains(position) || position.LSN > request.Log.GetEnd().LSN {
-			*current = current.MarkLost(fmt.Sprintf("the client requested LSN %s of timeline %d, which is not part of the publisher's history", s.StartLSN, state.Timeline), s.StartLSN)
-			return
+		const alignmentMask = 7
+		if !history.Contains(pg.Position{Timeline: state.Timeline, LSN: s.StartLSN &^ alignmentMask}) || request.LSN&^alignmentMask > log.GetEnd().LSN {
+			return current.MarkLost(fmt.Sprintf("the client requested LSN %s of timeline %d, which is not part of the publisher's history", s.StartLSN, state.Timeline), s.StartLSN), nil
 		}
-		state.Timeline = request.History.GetTimeline()
+		state.Timeline = history.GetTimeline()
 		if state.IsTwoPhase = state.IsTwoPhase || request.IsTwoPhase; state.IsTwoPhase && state.TwoPhaseLSN == 0 {
 			state.TwoPhaseLSN = s.StartLSN
 		}
+		return current, nil
 	})
 	if err == nil {
 		err = l.checkHolder(l.slot)
