@@ -301,9 +301,6 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		r.insert = rule{isPublished: true, err: errAwaitsTableRewrite}
 		r.update = r.insert
 		r.delete = r.insert
-		if f.needsInsertNotice(member.target, table) {
-			r.target, r.insert.err = member.target, errNeedsInsertNotice
-		}
 	}
 	return r
 }

@@ -111,6 +111,9 @@ func describeChange(change schema.TableChange) string {
 		}
 		return describeTable(version.Table)
 	}
+	if change.UpdatedColumns != nil {
+		return fmt.Sprint("rewrite_has_updates ", change.After.Table.Name.Name, " ", change.UpdatedColumns)
+	}
 	if change.HasInserts {
 		return "rewrite_has_inserts " + change.After.Table.Name.Name
 	}

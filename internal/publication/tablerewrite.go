@@ -106,6 +106,10 @@ type omittedChanges struct {
 // the previous rows with the new ones by their keys. An insert after a removal can reuse a key, as when rows move
 // between partitions.
 func (f *Filter) processOmittedChange(dst []byte, r *route, message entry.Message) ([]byte, error) {
+	member := f.slice.bySource[r.input.OID]
+	if message.GetKind() == entry.MessageInsert && f.needsInsertNotice(member.target, r.input) {
+		dst = f.appendInsertNotice(dst, member.target)
+	}
 	omitted := f.details.omittedChanges[r.input.OID]
 	reportedCount := len(omitted.isUpdated)
 	switch kind := message.GetKind(); {
@@ -124,7 +128,6 @@ func (f *Filter) processOmittedChange(dst []byte, r *route, message entry.Messag
 	if len(omitted.isUpdated) == reportedCount {
 		return dst, nil
 	}
-	member := f.slice.bySource[r.input.OID]
 	change := newTableChange(member.target, member.target)
 	for _, column := range member.target.Table.Columns {
 		if index := member.source.Table.FindColumn(column.Name); index >= 0 && omitted.isUpdated[member.source.Table.Columns[index].Number] {
