@@ -96,6 +96,14 @@ groups:
           summary: "Relay {{ $labels.instance }} receives no WAL from the publisher"
           description: "The publisher retains WAL for it up to max_slot_wal_keep_size. `pgfanout status` shows the cause."
 
+      - alert: PgfanoutStandbyWaitSuspended
+        expr: pgfanout_relay_standby_wait_suspended == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.instance }} decodes WAL that the publisher's standbys lack"
+          description: "A failover of the publisher can lose subscriptions. `pgfanout status` names the standbys."
+
       - alert: PgfanoutArchiveFailing
         expr: pgfanout_relay_archive_failing == 1
         for: 5m

@@ -105,7 +105,7 @@ func (a *application) listProcesses(cfg *config.Config, options upOptions) (proc
 	for _, relay := range cfg.Relays {
 		if isLocal(relay.Machine) {
 			err = errors.Join(err, cfg.RequireRelayKeys(&relay))
-			addProcess([]string{"relay", relay.Name}, relay, cfg.Publisher)
+			addProcess([]string{"relay", relay.Name}, relay, cfg.Publisher.DSN)
 		}
 	}
 	for _, subscription := range cfg.Subscriptions {

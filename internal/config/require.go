@@ -5,9 +5,9 @@ import (
 	"fmt"
 )
 
-// RequirePublisherDSN returns an error unless the publisher's DSN is present and valid.
+// RequirePublisherDSN returns an error unless the publisher's DSN is present and valid, and has the hosts of wait_for_standbys.
 func (c *Config) RequirePublisherDSN() error {
-	if err := CheckDSN(c.Publisher.DSN); err != nil {
+	if _, err := c.Publisher.GetStandbyQuorum(); err != nil {
 		return fmt.Errorf("%s: [publisher]: %w", c.Path, err)
 	}
 	return nil

@@ -40,6 +40,9 @@ func (s *source) validateConfig(config *Config) {
 	v := validator{source: s, owners: map[[2]string]string{}}
 	v.checkSize("max_slot_lag", config.MaxSlotLag)
 	v.checkSize("max_log_size", config.MaxLogSize)
+	if _, _, err := parseStandbyQuorum(config.Publisher.WaitForStandbys); err != nil {
+		v.addError("publisher.wait_for_standbys", "%v", err)
+	}
 	if len(config.Relays) == 0 {
 		v.addError("", "no relay is defined: add a [[relay]] table with name, address and data_directory")
 	}

@@ -53,6 +53,8 @@ type RelayStatus struct {
 	AwaitsArchive bool `json:"awaits_archive,omitzero"`
 	// ArchiveError is the failure of the last periodic test of restore_command, or empty.
 	ArchiveError string `json:"archive_error,omitzero"`
+	// StandbyWarning is why the relay decodes WAL that the publisher's standbys lack, or empty.
+	StandbyWarning string `json:"standby_warning,omitzero"`
 	// BootstrapID identifies the bootstrap from which the change log descends.
 	BootstrapID int64         `json:"lineage,string"`
 	SystemID    pg.SystemID   `json:"system_id,string"`

@@ -3,8 +3,6 @@ package publisher
 import (
 	"context"
 	"fmt"
-	"regexp"
-	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -35,6 +33,8 @@ type HostStatus struct {
 	SlotLimit               int64 // its value in bytes
 	HasIdleSlotTimeout      bool  // idle_replication_slot_timeout is set
 	SynchronousStandbyNames string
+	SynchronizedSlotNames   string // synchronized_standby_slots
+	HasWALReceiver          bool
 }
 
 // GetIncarnation returns the incarnation of a primary.
@@ -57,61 +57,20 @@ func ReadHostStatus(ctx context.Context, conn *pgx.Conn) (HostStatus, error) {
 			current_setting('max_slot_wal_keep_size') <> '-1', current_setting('synchronous_standby_names'),
 			coalesce(current_setting('idle_replication_slot_timeout', true), '0') <> '0', pg_postmaster_start_time(),
 			pg_size_bytes(current_setting('wal_segment_size')), current_setting('server_version_num')::int / 10000,
-			pg_size_bytes(current_setting('max_slot_wal_keep_size')), ` + epochExpression + `
+			pg_size_bytes(current_setting('max_slot_wal_keep_size')), ` + epochExpression + `,
+			` + synchronizedSlotsExpression + `, (pg_stat_get_wal_receiver()).pid IS NOT NULL
 		FROM pg_is_in_recovery() is_standby`
 	var status HostStatus
 	var systemID int64 // negative from 2038 on
 	var startTime time.Time
 	err := conn.QueryRow(ctx, query).Scan(&systemID, &status.Database, &status.IsPrimary, &status.Timeline,
 		&status.FlushLSN, &status.ReplayLSN, &status.RedoLSN, &status.HasSlotLimit, &status.SynchronousStandbyNames,
-		&status.HasIdleSlotTimeout, &startTime, &status.SegmentSize, &status.MajorVersion, &status.SlotLimit, &status.Epoch)
+		&status.HasIdleSlotTimeout, &startTime, &status.SegmentSize, &status.MajorVersion, &status.SlotLimit, &status.Epoch,
+		&status.SynchronizedSlotNames, &status.HasWALReceiver)
 	if err != nil {
 		return HostStatus{}, fmt.Errorf("read the server's status: %w", err)
 	}
 	status.SystemID = pg.SystemID(systemID)
 	status.StartTime = pg.NewTimestamp(startTime)
 	return status, nil
-}
-
-// ReadQuorumLSN returns the position up to which enough synchronous standbys have flushed WAL for a
-// commit to be acknowledged. It is 0 if too few are connected, and the primary's flush position if
-// none is required.
-func ReadQuorumLSN(ctx context.Context, conn *pgx.Conn) (pg.LSN, error) {
-	// The view pg_stat_replication would also copy the status of every backend.
-	const query = `
-		SELECT current_setting('synchronous_standby_names'), pg_has_role('pg_read_all_stats', 'USAGE'), ` + flushLSNExpression + `, ARRAY(
-			SELECT (flush_lsn - '0/0')::int8 FROM pg_stat_get_wal_senders()
-			WHERE sync_state IN ('sync', 'quorum') AND flush_lsn IS NOT NULL ORDER BY 1 DESC)`
-	var names string
-	var canRead bool
-	var flushLSN pg.LSN
-	var standbyLSNs []int64
-	if err := conn.QueryRow(ctx, query).Scan(&names, &canRead, &flushLSN, &standbyLSNs); err != nil {
-		return 0, fmt.Errorf("read the positions of the synchronous standbys: %w", err)
-	}
-	switch quorumSize := parseQuorumSize(names); {
-	case quorumSize == 0:
-		return flushLSN, nil
-	case !canRead:
-		return 0, fmt.Errorf("read the positions of the synchronous standbys: the role lacks pg_read_all_stats")
-	case len(standbyLSNs) < quorumSize:
-		return 0, nil
-	default:
-		return pg.LSN(standbyLSNs[quorumSize-1]), nil
-	}
-}
-
-var quorumSizePattern = regexp.MustCompile(`(?i)^\s*(?:(?:any|first)\s+)?(\d{1,9})\s*\(`)
-
-// parseQuorumSize returns the number of standbys that a value of synchronous_standby_names requires.
-func parseQuorumSize(names string) int {
-	if names == "" {
-		return 0
-	}
-	match := quorumSizePattern.FindStringSubmatch(names)
-	if match == nil {
-		return 1
-	}
-	size, _ := strconv.Atoi(match[1]) // the pattern matches at most 9 digits
-	return size
 }

@@ -93,6 +93,7 @@ func TestLogIsRetainedFromCheckpointOfStandby(t *testing.T) {
 	options.RelayKeys = newItemOptions().RelayKeys
 	top := topology.CreateForTest(t, options)
 	standby := startStandby(t, top)
+	setStandbyWait(t, top, "none")
 	requireNoError(t, top.StartDaemons(t.Context()))
 	waitForCheckpoint(t, top, top.Relays[0])
 	disconnectStandby(t, top, standby)

@@ -84,6 +84,7 @@ func TestAsynchronousFailoverLosesOnlySubscribersAhead(t *testing.T) {
 	t.Parallel()
 	top := topology.CreateForTest(t, newItemOptions("behind", "ahead", "stopped_ahead"))
 	standby := startStandby(t, top)
+	setStandbyWait(t, top, "none")
 	requireNoError(t, top.StartDaemons(t.Context()))
 	behind := top.Subscribers[0]
 	ahead := top.Subscribers[1]

@@ -18,6 +18,7 @@ func TestOnlyTheOperatorAcceptsAFormerPrimary(t *testing.T) {
 	top := topology.CreateForTest(t, newItemOptions("own"))
 	former := top.Publisher
 	successor := startStandby(t, top)
+	setStandbyWait(t, top, "none")
 	cfg, err := config.Load(top.ConfigPath)
 	requireNoError(t, err)
 	cfg.Path = ""

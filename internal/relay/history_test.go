@@ -59,6 +59,7 @@ func TestPromotionsToOneTimeline(t *testing.T) {
 			top := topology.CreateForTest(t, newHistoryOptions())
 			standbys, dsn := startStandbys(t, top.Publisher, 2)
 			setPublisherDSN(t, top, dsn)
+			setStandbyWait(t, top, "none")
 			requireNoError(t, top.StartDaemons(t.Context()))
 			waitForCheckpoint(t, top, top.Relays[0])
 			if !hasEqualHistories {
@@ -120,6 +121,7 @@ func TestFailbackToFormerPrimaryNeedsResync(t *testing.T) {
 	top := topology.CreateForTest(t, options)
 	former := top.Publisher
 	successor := startStandby(t, top)
+	setStandbyWait(t, top, "none")
 	items := top.GetSubscriber("items")
 	extras := top.GetSubscriber("extras")
 	requireNoError(t, top.StartDaemons(t.Context()))
@@ -152,6 +154,7 @@ func TestFailoverThatErasesResyncLosesSlot(t *testing.T) {
 	t.Parallel()
 	top := topology.CreateForTest(t, newItemOptions("copy"))
 	standby := startStandby(t, top)
+	setStandbyWait(t, top, "none")
 	subscriber := top.Subscribers[0]
 	requireNoError(t, top.StartDaemons(t.Context()))
 	waitForConfirmation(t, top, subscriber)

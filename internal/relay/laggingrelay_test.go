@@ -30,6 +30,7 @@ func TestRandomFailoverBesideLaggingRelay(t *testing.T) {
 	options.RelayCount = 2
 	top := topology.CreateForTest(t, options)
 	standby := startStandby(t, top)
+	setStandbyWait(t, top, "none")
 	requireNoError(t, top.StartDaemons(t.Context()))
 	erased, startedBefore, startedAfter := top.Subscribers[0], top.Subscribers[2], top.Subscribers[3]
 	laggingIndex := random.IntN(2)

@@ -66,6 +66,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	w.writeGauge("pgfanout_relay_buffered_bytes", "The changes of open transactions that are in memory.", float64(statistics.BufferedBytes))
 	w.writeGauge("pgfanout_relay_spill_file_bytes", "The size of the spill files.", float64(statistics.SpillFileBytes))
 	w.writeGauge("pgfanout_relay_other_release_peers", "The reachable relays that serve another release's appliers.", float64(c.relay.countPeersOfOtherRelease()))
+	w.writeGauge("pgfanout_relay_standby_wait_suspended", "1 if the relay decodes WAL without waiting for the publisher's standbys, which lack it, otherwise 0.",
+		map[bool]float64{true: 1}[local.StandbyWarning != ""])
 	w.writeGauge("pgfanout_relay_archive_failing", "1 if restore_command has failed its last test or stalls the relay, otherwise 0.",
 		map[bool]float64{true: 1}[local.ArchiveError != "" || local.AwaitsArchive])
 	writeToastMetrics(w, c.relay.toastValues.GetStatistics())

@@ -32,6 +32,7 @@ import (
 	"pgfanout/internal/relay/appliers"
 	"pgfanout/internal/relay/copysource"
 	"pgfanout/internal/relay/datastore"
+	"pgfanout/internal/relay/gate"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/pgoutput"
@@ -60,6 +61,7 @@ type relay struct {
 	store    *datastore.Store
 	slots    *slotstore.Store
 	hosts    *hosts.Monitor
+	gate     *gate.Gate
 	peers    *peers.Set
 	streams  streamRegistry
 	refusals refusalRegistry
@@ -136,6 +138,7 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	if err != nil {
 		return nil, err
 	}
+	r.gate = gate.New(r.hosts, func() config.Publisher { return watcher.getConfig().Publisher }, logger)
 	r.slots = slotstore.New(r.hosts, r.store, filesystem, filepath.Join(settings.DataDirectory, slotsFile), logger)
 	r.toastValues = toast.New(toast.Options{FS: filesystem, DataDirectory: settings.DataDirectory, Logger: logger, GetPrimary: r.getFollowedPrimary})
 	r.historyChecker = historyChecker{store: r.store, slots: r.slots, hosts: r.hosts, health: &r.health}

@@ -79,7 +79,7 @@ func (w *configWatcher) checkUnchanged(start *config.Config) error {
 	current := w.getConfig()
 	startSettings, _ := start.GetRelay(w.relayName) // both configurations were validated
 	currentSettings, _ := current.GetRelay(w.relayName)
-	if *startSettings != *currentSettings || start.Publisher != current.Publisher || start.CredentialsDirectory != current.CredentialsDirectory {
+	if *startSettings != *currentSettings || start.Publisher.DSN != current.Publisher.DSN || start.CredentialsDirectory != current.CredentialsDirectory {
 		return errRestartRequired
 	}
 	return nil

@@ -309,21 +309,22 @@ func (p *replicator) ingestWAL(ctx context.Context, inspected inspection) error 
 	})
 	defer stop()
 	defer p.collectToastValues(ctx, primary)()
+	gateSession := p.gate.StartSession(ctx, primary, func(cause error) {
+		if cause == nil {
+			p.health.setState(protocol.RelayStreaming, inspected.warning, nil)
+		} else {
+			p.health.setState(protocol.RelayStalled, cause, nil)
+			p.logger.Warn("withholding WAL", "cause", cause)
+		}
+	})
+	defer gateSession.Close()
 	err := ingest.Run(ctx, ingest.Options{
-		Store: p.store, Hosts: p.hosts, Primary: primary, Archive: p.archive, CountStreams: p.streams.countStreams, SyncUntilLSN: p.syncUntilLSN, Waiters: &p.waiters,
+		Store: p.store, Hosts: p.hosts, Primary: primary, Gate: gateSession, Archive: p.archive, CountStreams: p.streams.countStreams, SyncUntilLSN: p.syncUntilLSN, Waiters: &p.waiters,
 		OwnFileNodes: inspected.ownFileNodes, OnActivity: p.slots.RecordActivity, OnProgress: func(lsn pg.LSN) { p.decodedLSN.Store(uint64(lsn)) },
 		OnStart: func() {
 			p.archive.Reset()
 			p.health.setState(protocol.RelayStreaming, inspected.warning, nil)
 			p.logger.Info("receiving WAL", "host", primary.Host.String(), "timeline", primary.Status.Timeline, "lsn", p.store.GetLog().GetEnd().LSN)
-		},
-		OnStall: func(cause error) {
-			if cause == nil {
-				p.health.setState(protocol.RelayStreaming, inspected.warning, nil)
-			} else {
-				p.health.setState(protocol.RelayStalled, cause, nil)
-				p.logger.Warn("withholding WAL", "cause", cause)
-			}
 		},
 		OnStatistics: func(statistics decode.Statistics) { p.statistics.Store(&statistics) },
 	})

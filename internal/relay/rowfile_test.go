@@ -17,6 +17,7 @@ func TestFailoverErasesCommitOfRowFile(t *testing.T) {
 	t.Parallel()
 	top := topology.CreateForTest(t, newItemOptions("copy"))
 	standby := startStandby(t, top)
+	setStandbyWait(t, top, "none")
 	requireNoError(t, top.StartDaemons(t.Context()))
 	stopApplier(t, top, top.Subscribers[0])
 	kept, erased := top.Publisher.ConnectForTest(t), top.Publisher.ConnectForTest(t)

@@ -31,7 +31,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		PublisherLSN: primary.Status.FlushLSN, CheckpointLSN: r.store.GetCheckpoint().LSN, OldestActiveLSN: metadata.OldestActive.LSN,
 		MaxLogSize: r.getMaxLogSize(), MaxSlotLag: int64(r.config.getConfig().MaxSlotLag),
 		Epoch: metadata.Epoch, MaxEpoch: metadata.MaxEpoch, FormerPrimaries: metadata.FormerPrimaries,
-		Database: metadata.Database, PrimaryCheckAge: time.Since(primaryCheckTime),
+		Database: metadata.Database, PrimaryCheckAge: time.Since(primaryCheckTime), StandbyWarning: r.gate.GetWarning(),
 	}
 	status.AwaitsArchive, status.ArchiveError = current.awaitsArchive, *cmp.Or(r.health.archiveError.Load(), new(string))
 	if current.err != nil {

@@ -79,6 +79,7 @@ func TestSavedToastValuesFollowAFailover(t *testing.T) {
 	options.RelayCount = 2
 	top := topology.CreateForTest(t, options)
 	standby := startStandby(t, top)
+	setStandbyWait(t, top, "none")
 	requireNoError(t, top.StartDaemons(t.Context()))
 	subscriber := top.Subscribers[0]
 	stopApplier(t, top, subscriber)

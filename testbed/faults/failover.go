@@ -82,6 +82,11 @@ func (a *actor) eraseCommits(isUnlisted bool, erase func() error) error {
 		}
 	}
 	a.permitLossOfAll()
+	return a.withStandbyWait("none", func() error { return a.recordErasure(erase) })
+}
+
+// recordErasure calls erase, tells the recorder which commits it has erased, and gives the primary a new standby.
+func (a *actor) recordErasure(erase func() error) error {
 	// The ledger would keep the erased payments.
 	defer a.lockTarget(a.coordinator.Name)()
 	defer a.lockQuietly("ledger")()

@@ -43,6 +43,7 @@ var failoverInjections = []injection{
 	{"fail-over-publisher", 2, (*actor).failOverPublisher},
 	{"fail-over-publisher-twice", 3, (*actor).failOverPublisherTwice},
 	{"fail-over-publisher-asynchronously", 2, (*actor).failOverPublisherAsynchronously},
+	{"fail-over-to-lagging-standby", 3, (*actor).failOverToLaggingStandby},
 	{"fail-over-beside-lagging-relay", 2, (*actor).failOverBesideLaggingRelay},
 	{"promote-two-standbys", 2, (*actor).promoteTwoStandbys},
 }

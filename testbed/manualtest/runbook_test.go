@@ -67,6 +67,7 @@ var scenarios = map[string]func(*scenario) []string{
 	"Applier loss":              (*scenario).prepareApplierLoss,
 	"Subscriber failover":       (*scenario).prepareSubscriberFailover,
 	"Publisher failover":        (*scenario).prepareFailover,
+	"Asynchronous standbys":     (*scenario).stopAsynchronousStandby,
 	"Replacing a credential": func(s *scenario) []string {
 		s.top.Keys = topology.Keys{"credentials_directory": "credentials"}
 		topology.RequireNoError(s.t, s.top.WriteConfig())

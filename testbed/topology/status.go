@@ -58,6 +58,8 @@ type RelayStatus struct {
 	State  string `json:"state"`
 	EndLSN pg.LSN `json:"end_lsn"`
 	Error  string `json:"error"`
+
+	StandbyWarning string `json:"standby_warning"`
 }
 
 // RequireDecoded returns an error unless the change log of every relay has reached lsn.

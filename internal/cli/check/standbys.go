@@ -17,6 +17,9 @@ func (c *checker) checkOtherHosts(ctx context.Context, primary *pgx.Conn) error 
 	if err != nil {
 		return err
 	}
+	if err := c.checkSynchronizedSlots(ctx, primary, expected); err != nil {
+		return err
+	}
 	hosts, err := publisher.ParseHosts(c.config.Publisher.DSN)
 	for _, host := range hosts {
 		if host.String() == net.JoinHostPort(primary.Config().Host, fmt.Sprint(primary.Config().Port)) {
@@ -53,7 +56,11 @@ func (c *checker) checkOtherHost(ctx context.Context, host *publisher.Host, prim
 		c.addFinding(SeverityError, fmt.Sprintf("it is another publisher: expected system identifier %d and database OID %d, actual %d and %d; %s",
 			primary.SystemID, primary.Database, status.SystemID, status.Database, remedy), "")
 		return nil
-	case !status.IsPrimary || status.GetIncarnation() == primary.GetIncarnation():
+	case !status.IsPrimary:
+		if err := c.checkStandbyWait(host, status, primary); err != nil {
+			return err
+		}
+	case status.GetIncarnation() == primary.GetIncarnation():
 	case status.GetRank() == primary.GetRank():
 		c.addFinding(SeverityError, fmt.Sprintf("it is a second primary on timeline %d, and a relay may follow either; %s", status.Timeline, remedy), "")
 	default:

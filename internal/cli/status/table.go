@@ -43,6 +43,9 @@ func (r *Report) FormatTable() string {
 		if relay.ArchiveError != "" {
 			fmt.Fprintf(&text, "\n%s cannot read the archive, which it needs after a long outage: %s; its log has the details\n", relay.Name, relay.ArchiveError)
 		}
+		if relay.StandbyWarning != "" {
+			fmt.Fprintf(&text, "\n%s %s\n", relay.Name, relay.StandbyWarning)
+		}
 		if relay.State == RelayUnreachable {
 			fmt.Fprintf(&text, "  pgfanout relay %s  # or `pgfanout up`, if it is not running\n", relay.Name)
 		}

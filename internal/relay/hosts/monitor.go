@@ -97,7 +97,7 @@ func NewMonitor(options Options) (*Monitor, error) {
 	m := &Monitor{options: options, control: controlConnection{connection: newConnection(controlSettings)}, createdAt: time.Now()}
 	m.slotLocks = map[pg.Timestamp]*semaphore.Weighted{}
 	for _, host := range hosts {
-		m.watchers = append(m.watchers, &watcher{monitor: m, host: host, connection: newConnection(publisher.GetPollSettings(options.RelayName)), err: ErrNotContacted})
+		m.watchers = append(m.watchers, &watcher{monitor: m, host: host, address: host.String(), connection: newConnection(publisher.GetPollSettings(options.RelayName)), err: ErrNotContacted})
 	}
 	return m, nil
 }
@@ -240,6 +240,24 @@ func (m *Monitor) ListStandbys(primary Primary) []Standby {
 		}
 	}
 	return standbys
+}
+
+// Observation is the last successful poll of a host.
+type Observation struct {
+	Host        *publisher.Host
+	Address     string               // Host.String()
+	Status      publisher.HostStatus // zero before the first
+	IsReachable bool                 // no poll has failed since
+}
+
+// AppendObservations appends an element for each host, in the order of publisher.dsn.
+func (m *Monitor) AppendObservations(dst []Observation) []Observation {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, w := range m.watchers {
+		dst = append(dst, Observation{Host: w.host, Address: w.address, Status: w.status, IsReachable: w.err == nil})
+	}
+	return dst
 }
 
 // SetRemovedRelays names the relays whose physical slots are dropped from every host.

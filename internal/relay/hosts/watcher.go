@@ -25,6 +25,7 @@ const slotSaveDivisor = 4
 type watcher struct {
 	monitor    *Monitor
 	host       *publisher.Host
+	address    string
 	connection connection
 
 	// These fields are guarded by connection.lock.

@@ -19,6 +19,7 @@ import (
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/relay/archive"
 	"pgfanout/internal/relay/datastore"
+	"pgfanout/internal/relay/gate"
 	"pgfanout/internal/relay/hosts"
 )
 
@@ -59,6 +60,7 @@ type Options struct {
 	Store   *datastore.Store // open, and following the history of Primary
 	Hosts   *hosts.Monitor
 	Primary hosts.Primary
+	Gate    *gate.Session
 	Archive *archive.Archive // nil without restore_command
 	// CountStreams returns the number of subscriptions that are being served.
 	CountStreams func() int
@@ -75,8 +77,6 @@ type Options struct {
 	OnStart func()
 	// OnStatistics is called at each checkpoint.
 	OnStatistics func(decode.Statistics)
-	// OnStall is called with the cause when received WAL has been withheld for seconds, and with nil afterwards.
-	OnStall func(cause error)
 }
 
 type pipeline struct {

@@ -6,12 +6,13 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode"
 	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/relay/gate"
 )
 
 // batchCount limits the batches that are parsed and not yet decoded.
 const batchCount = 6
 
-// parsedChunk holds the records of a chunk, or of the part of it that the quorum gate has released.
+// parsedChunk holds the records of a chunk, or of the part of it that the gate has released.
 type parsedChunk struct {
 	batch  *wal.Batch
 	endLSN pg.LSN
@@ -20,24 +21,23 @@ type parsedChunk struct {
 
 // parser turns the receiver's chunks into checked records, on its own goroutine.
 type parser struct {
-	source     *receiver
-	decoder    *decode.Decoder // only for Parse
-	quorumGate quorumGate
-	batches    *pool[*wal.Batch]
-	output     chan parsedChunk // closed after err is set; has room for every batch
-	err        error
+	source  *receiver
+	decoder *decode.Decoder // only for Parse
+	gate    *gate.Session
+	batches *pool[*wal.Batch]
+	output  chan parsedChunk // closed after err is set; has room for every batch
+	err     error
 }
 
 func newParser(options Options, source *receiver, decoder *decode.Decoder) *parser {
 	return &parser{
-		source: source, decoder: decoder, quorumGate: quorumGate{hosts: options.Hosts, primary: options.Primary, onStall: options.OnStall},
+		source: source, decoder: decoder, gate: options.Gate,
 		batches: newPool(batchCount, func() *wal.Batch { return &wal.Batch{} }), output: make(chan parsedChunk, batchCount),
 	}
 }
 
 func (p *parser) run(ctx context.Context) {
 	defer close(p.output)
-	defer p.quorumGate.close()
 	for received := range p.source.chunks {
 		p.err = p.parseChunk(ctx, received)
 		if p.err != nil {
@@ -49,7 +49,7 @@ func (p *parser) run(ctx context.Context) {
 
 func (p *parser) parseChunk(ctx context.Context, received chunk) error {
 	for start, data := received.start, received.data; len(data) > 0; {
-		size, err := p.quorumGate.waitForRelease(ctx, start, len(data))
+		size, err := p.gate.WaitForRelease(ctx, start, len(data))
 		if err != nil {
 			return err
 		}
