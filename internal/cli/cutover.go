@@ -31,11 +31,11 @@ func (p *promotion) waitForLastCommit(ctx context.Context) error {
 	if err := cfg.RequirePublisherDSN(); err != nil {
 		return err
 	}
-	_, err := resolveLSN(ctx, cfg, lsnFlag{})
+	_, err := readCurrentLSN(ctx, cfg)
 	if err == nil {
 		return p.waitForPublisher(ctx)
 	}
-	p.printf("warning: the publisher is unreachable, so the subscriber lacks any commit that no relay has received: %v\n", errors.Unwrap(err))
+	p.printf("warning: the publisher is unreachable, so the subscriber lacks any commit that no relay has received: %v\n", err)
 	task.Poll(ctx, promotePollInterval, p.timeout, func() bool {
 		err = p.checkChangeLogApplied(ctx)
 		return err == nil

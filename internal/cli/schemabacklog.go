@@ -79,7 +79,7 @@ func (b schemaBacklog) waitForBacklog(ctx context.Context) (*appliedSchema, erro
 	if needsResync := b.collector.CheckPublications(ctx, b.subscription) != nil; needsResync {
 		return nil, nil
 	}
-	lsn, err := resolveLSN(ctx, b.collector.Config, lsnFlag{})
+	lsn, err := readCurrentLSN(ctx, b.collector.Config)
 	if err != nil {
 		return nil, err
 	}

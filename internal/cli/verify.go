@@ -128,7 +128,7 @@ const stopConfirmationTime = 3 * time.Second
 // verifyIfStopped returns nil and no error if the subscriber catches up. One that is equal at its position
 // but does not apply its pending changes has results, and the error of the wait.
 func verifyIfStopped(ctx context.Context, output console, collector *status.Collector, options verifyOptions) ([]*verify.Result, error) {
-	lsn, err := resolveLSN(ctx, options.Config, lsnFlag{})
+	lsn, err := readCurrentLSN(ctx, options.Config)
 	if err != nil {
 		return nil, err
 	}

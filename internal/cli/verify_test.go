@@ -3,6 +3,7 @@ package cli_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -166,5 +167,19 @@ func TestVerifySucceedsOnlyIfEveryHotRowIsDecided(t *testing.T) {
 	top.Subscribers[0].MustExec(t, "UPDATE hot SET large = 'wrong'")
 	if result, err := top.RunCommand(t.Context(), "verify"); err != nil || result.ExitCode == 0 {
 		t.Fatalf("expected a nonzero exit code, actual %+v, error %v", result, err)
+	}
+}
+
+func TestVerifyWithoutPublisherRecommendsNoFlag(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, topology.Options{
+		Schema: "CREATE TABLE item (id int PRIMARY KEY)", PublisherSQL: "CREATE PUBLICATION items FOR TABLE item",
+		Subscriptions: []topology.Subscription{{Name: "replica", Publications: []string{"items"}}},
+	})
+	top.Publisher.Server.Kill()
+	result, err := top.RunCommand(t.Context(), "verify")
+	topology.RequireNoError(t, err)
+	if !strings.Contains(result.Stderr, "connection refused") || strings.Contains(result.Stderr, "--lsn") {
+		t.Fatalf("expected the connection's error without a recommendation of --lsn, actual %q", result.Stderr)
 	}
 }

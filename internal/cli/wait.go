@@ -76,13 +76,10 @@ func waitForTarget(ctx context.Context, collector *status.Collector, target lsnF
 	return lsn, err
 }
 
-func resolveLSN(ctx context.Context, cfg *config.Config, flag lsnFlag) (pg.LSN, error) {
-	if flag.lsn != nil {
-		return *flag.lsn, nil
-	}
+func readCurrentLSN(ctx context.Context, cfg *config.Config) (pg.LSN, error) {
 	conn, err := published.Connect(ctx, cfg)
 	if err != nil {
-		return 0, fmt.Errorf("%w; without a connection to the publisher, pass --lsn", err)
+		return 0, err
 	}
 	defer conn.Close(ctx)
 	return published.ReadCurrentLSN(ctx, conn)

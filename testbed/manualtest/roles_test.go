@@ -64,3 +64,40 @@ func TestOrdinaryOwnerUnderLoadAndKills(t *testing.T) {
 		})
 	}
 }
+
+func TestMinimalRolesFollowSchemaChanges(t *testing.T) {
+	t.Parallel()
+	roleScripts := roleScriptPattern.FindStringSubmatch(readPage(t, "docs/configuration.md"))
+	options := newRunbookOptions()
+	options.Schema += "; CREATE TYPE state AS ENUM ('open'); ALTER TABLE orders ADD state state"
+	top := topology.CreateForTest(t, options)
+	subscriber := top.Subscribers[0]
+	top.Publisher.MustExec(t, roleScripts[1])
+	subscriber.MustExec(t, roleScripts[2])
+	top.Keys = topology.Keys{"publisher": topology.Keys{"dsn": top.Publisher.GetDSN() + " user=pgfanout"}}
+	subscriber.Keys = topology.Keys{"dsn": subscriber.GetDSN() + " user=pgfanout"}
+	topology.RequireNoError(t, top.WriteConfig())
+	const warning = "will block the subscription"
+	if output := top.MustRunCommand(t, "check"); strings.Contains(output, warning) {
+		t.Fatalf("expected no warning about ownership, actual output:\n%s", output)
+	}
+	topology.RequireNoError(t, top.StartDaemons(t.Context()))
+	top.RequireConverged(t)
+	changeSchema := func(name string) {
+		top.Publisher.MustExec(t, "ALTER TYPE state ADD VALUE '"+name+"'")
+		top.Publisher.MustExec(t, "ALTER TABLE orders ADD "+name+" int DEFAULT 1; CREATE TABLE "+name+" (id int PRIMARY KEY); ALTER PUBLICATION warehouse ADD TABLE "+name)
+		top.MustRunCommand(t, "wait", "--timeout", "1m")
+		top.MustRunCommand(t, "verify")
+	}
+	changeSchema("first")
+
+	subscriber.MustExec(t, `ALTER TABLE orders OWNER TO postgres; GRANT ALL ON orders TO pgfanout; ALTER TYPE state OWNER TO postgres;
+		REVOKE CREATE ON SCHEMA public FROM pgfanout`)
+	output := top.MustRunCommand(t, "check")
+	fix := regexp.MustCompile(warning + `.*\n.*?on the subscriber: (.*)`).FindStringSubmatch(output)
+	if fix == nil {
+		t.Fatalf("expected a warning about ownership, actual output:\n%s", output)
+	}
+	subscriber.MustExec(t, fix[1])
+	changeSchema("second")
+}

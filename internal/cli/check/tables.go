@@ -147,7 +147,8 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(c.checkOverlaps(ctx, conn, existing), c.checkConfinedFunctions(ctx, conn, existing), c.checkResyncConfirmations(ctx, conn, s, targets)); err != nil {
+	if err = errors.Join(c.checkOverlaps(ctx, conn, existing), c.checkConfinedFunctions(ctx, conn, existing), c.checkOwnership(ctx, conn, s, existing),
+		c.checkResyncConfirmations(ctx, conn, s, targets)); err != nil {
 		return err
 	}
 	for index, reason := range reasons {
