@@ -14,7 +14,7 @@ import (
 
 const (
 	checkpointMagic   = "pgfanout-dckp"
-	checkpointVersion = 5
+	checkpointVersion = 6
 	// maxInlineSize limits the bytes of a buffer that a checkpoint contains. A larger buffer is spilled,
 	// so that it is written once and not for every checkpoint.
 	maxInlineSize = 4096

@@ -67,6 +67,7 @@ type Decoder struct {
 	cursor         wal.Cursor         // after the last decoded record
 	transactionEnd wal.TransactionEnd // reused for each record
 	unconfirmed    unconfirmedPrepares
+	openXIDs       oldestXIDTracker
 	mirror         *catalog.Mirror
 	directory      *directory
 	output         output
@@ -97,7 +98,7 @@ func newDecoder(options Options) *Decoder {
 	d.transactions.pages = map[uint32]*xidPage{}
 	d.transactions.buffers = newBufferPool(d.directory, cmp.Or(options.BufferSize, DefaultBufferSize))
 	d.rowFiles = rowFileWriter{transactions: &d.transactions, cursor: &d.cursor, limits: &d.limits, directory: d.directory, rowFileStore: options.RowFiles}
-	d.encoder = rowEncoder{transactions: &d.transactions, cursor: &d.cursor}
+	d.encoder = rowEncoder{transactions: &d.transactions, cursor: &d.cursor, openXIDs: &d.openXIDs}
 	d.heap = heapDecoder{transactions: &d.transactions, rowFiles: &d.rowFiles, encoder: &d.encoder, limits: &d.limits, maxRowSize: entry.MaxRowSize}
 	d.entries = entryWriter{
 		transactions: &d.transactions, rowFiles: &d.rowFiles, limits: &d.limits, transactionEnd: &d.transactionEnd, output: &d.output, omitter: newOmitter(),
@@ -116,6 +117,7 @@ func New(bootstrap *catalog.Bootstrap, options Options) (_ *Decoder, err error) 
 	d := newDecoder(options)
 	d.cluster = bootstrap.GetCluster()
 	d.snapshot = bootstrap.Snapshot
+	d.openXIDs.recordSnapshot(bootstrap.Snapshot)
 	d.consistentLSN = bootstrap.ConsistentLSN
 	d.setCatalog(bootstrap.Database, bootstrap.Mirror)
 	d.cursor = wal.Cursor{Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN}

@@ -16,6 +16,7 @@ import (
 type rowEncoder struct {
 	transactions *transactionStore // has the TOAST values
 	cursor       *wal.Cursor       // read only
+	openXIDs     *oldestXIDTracker // read only
 	observer     ToastObserver     // may be nil
 
 	// The remaining fields are reused for each row.
@@ -175,6 +176,7 @@ func (e *rowEncoder) appendToasted(dst []byte, t *transaction, table *schema.Tab
 func (e *rowEncoder) appendReference(dst []byte, t *transaction, table *schema.Table, pointer datum.ToastPointer) []byte {
 	reference := entry.ToastReference{
 		RecordLSN: e.cursor.PreviousLSN, RelationOID: pointer.RelationOID, ValueOID: pointer.ValueOID, RawSize: pointer.RawSize, StoredSize: pointer.StoredSize,
+		OldestOpenXID: e.openXIDs.oldestXID,
 	}
 	if e.observer != nil {
 		e.observer.ObserveReference(table.OID, t.xid, reference)

@@ -29,6 +29,7 @@ func (d *Decoder) decodeRunningTransactions(record *wal.Record) error {
 	if err != nil {
 		return err
 	}
+	d.openXIDs.recordSnapshot(snapshot)
 	d.entries.omitter.removeVisibleXIDs(snapshot)
 	ended := slices.DeleteFunc(slices.Clone(d.transactions.list), func(t *transaction) bool { return !t.hasPrepareEntry() || !snapshot.HasEnded(t.xid) })
 	slices.SortFunc(ended, func(a, b *transaction) int { return cmp.Compare(a.prepareLSN, b.prepareLSN) })

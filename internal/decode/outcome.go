@@ -28,6 +28,10 @@ func (d *Decoder) decodeTransactionRecord(record *wal.Record) error {
 	if err := end.Parse(record, d.cluster.MajorVersion); err != nil {
 		return err
 	}
+	d.openXIDs.recordEnd(end.XID)
+	for _, xid := range end.SubXIDs {
+		d.openXIDs.recordEnd(xid)
+	}
 	// The snapshot is consulted only up to consistentLSN, because its XIDs recur after a wraparound.
 	isInSnapshot := record.LSN < d.consistentLSN && d.snapshot.HasEnded(end.XID)
 	if record.GetOpcode() == wal.OpcodeAbort || isInSnapshot || (end.Database != 0 && end.Database != d.database) {

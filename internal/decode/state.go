@@ -34,7 +34,7 @@ func (d *Decoder) encodeState(dst []byte) codec.Parts {
 	dst = codec.AppendList(codec.AppendList(dst, tables.list, schema.AppendTable), d.transactions.list, appendTransaction)
 	mirror := d.mirror.EncodeCheckpoint()
 	dst = codec.AppendInteger(d.transactions.appendSubtransactions(dst), mirror.GetSize())
-	return slices.Concat(codec.Parts{dst}, mirror, codec.Parts{d.entries.omitter.appendState(nil)})
+	return slices.Concat(codec.Parts{dst}, mirror, codec.Parts{d.openXIDs.appendState(d.entries.omitter.appendState(nil))})
 }
 
 func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
@@ -69,6 +69,9 @@ func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	encodedMirror := r.ReadBytes()
 	if version >= 2 {
 		d.entries.omitter.readState(r)
+	}
+	if version >= 6 {
+		d.openXIDs.readState(r)
 	}
 	if err := r.Finish(); err != nil {
 		return err

@@ -34,14 +34,32 @@ processed before that record. One connection keeps its snapshot until that holds
 into variables in a subtransaction that is rolled back, and then fetched from a cursor. With the relay paused during the read of a 200 MiB value, its three backends held no relation lock.
 
 **Identity of a value.** In a snapshot that does not contain the mover, a value with that OID is the right one: the OID is not free before the value is deleted and pruned. In a later
-snapshot, the sizes must match and `xmin` must not lie between the mover's XID and the snapshot's `xmax`. That is not a complete proof. Another value would pass if two transactions with older
-XIDs were open at the move, one replaced the value, pruning removed it, the OID counter reached that OID again, and the other then wrote a value of the same size. Rejecting every `xmin` from the oldest running XID on would
-close that, but would cost a copy for each recent row after a relay's restart, for as long as a transaction is in doubt.
+snapshot, the sizes must match, and `xmin` must be the mover or must not follow the reference's `OldestOpenXID`; see [A reused OID](#a-reused-oid).
 
 Saved values are keyed by LSN, so they are discarded from the fork on before the relay follows another history.
 
 **A value that is lost.** A Commit entry requires a copy. A Prepare entry does so only once the log has its verdict, because the copy would otherwise send it again and require the next one.
 Until then P3 permits no later commit, and the subscription is `blocked`. Staged rows whose later changes lack a value are refreshed in a new snapshot, which needs only keys.
+
+## A reused OID
+
+The first version accepted every `xmin` that precedes the mover's XID. `TestReusedToastOIDIsNotDelivered` shows that this delivered another row's value: two transactions with older XIDs are open at the move,
+one replaces the value, `VACUUM` removes it, and the other writes a value of the same size with that OID. `pg_resetwal` stands for the wraparound of the OID counter.
+
+**Proof.** Let X have written another value with the OID. The original was then pruned, so a transaction D had deleted it. D precedes X: if X had its XID at the pruning, it held back the horizon, and otherwise it got a later one.
+D deleted the value after the move, and unless it is the mover, only once the mover had released its row lock. So D was neither ended nor prepared while the mover was open, and `OldestOpenXID` <= D < X.
+X is not the mover, because nothing that the mover or a later transaction has deleted is pruned before the mover's end.
+
+The decoder computes `OldestOpenXID` from the ends of all transactions and from `RUNNING_XACTS`, in a window of 65,536 XIDs that its checkpoint (version 6) stores. A transaction in doubt does not hold it back.
+A long open transaction does, and then costs a copy for a younger value that neither the ring nor a snapshot from before the move has. After an upgrade the bound is unknown until the next `RUNNING_XACTS`.
+Relays that started at different positions can have different bounds for a short time; each is sound.
+
+| Option, judged by reading | Why it was not built |
+|---|---|
+| A digest | WAL has none, and the relay never saw the value |
+| The bound from `RUNNING_XACTS` alone | It is up to 15 s old, so a relay's restart would copy a table whose recent rows move |
+| The open transactions that the decoder knows | A transaction can have an XID and no record, as both have in the test |
+| Watch later WAL for a write of that OID | It needs no format change, but each read would wait for the decoder, and a restart or a refill would lose the knowledge |
 
 ## Results
 

@@ -3,7 +3,7 @@ package entry
 import "testing"
 
 func TestToastReferenceIsAnUnchangedValue(t *testing.T) {
-	expected := ToastReference{RecordLSN: 1 << 40, RelationOID: 2, ValueOID: 1 << 31, RawSize: 4000, StoredSize: 2000}
+	expected := ToastReference{RecordLSN: 1 << 40, RelationOID: 2, ValueOID: 1 << 31, RawSize: 4000, StoredSize: 2000, OldestOpenXID: 1<<31 + 7}
 	// The first value has tag 129, whose first byte equals that of a reference.
 	tuple := Tuple(AppendUnchanged(AppendToastReference(AppendValue(nil, make([]byte, 127)), expected)))
 	values := make([]Value, 3)

@@ -106,10 +106,15 @@ func (r *chunkReader) releaseSnapshot(ctx context.Context) error {
 	return r.conn.PgConn().Exec(ctx, "COMMIT").Close()
 }
 
-// isSameValue reports whether a chunk that xmin has inserted belongs to the value that mover has left unchanged. An OID is free
-// again once that value has been deleted and pruned, so another value has it only if it was written after the mover's end.
-func (r *chunkReader) isSameValue(xmin, mover pg.XID) bool {
-	return !r.xids.HasEnded(mover) || !mover.Precedes(xmin) || !xmin.Precedes(r.xids.Xmax)
+// isSameValue reports whether a chunk that xmin has inserted provably belongs to the requested value. Another value gets its OID only
+// after the mover has ended, and a transaction has deleted the value, and pruning has removed it. That transaction was neither ended nor
+// prepared while the mover held the row. Its XID also precedes xmin, because an open transaction prevents the pruning of later ones, and a new one has a later XID.
+func (r *chunkReader) isSameValue(xmin pg.XID, requested request) bool {
+	if !r.xids.HasEnded(requested.xid) || xmin == requested.xid {
+		return true
+	}
+	// A visible chunk whose xmin seems to follow the snapshot is frozen, and from before a wraparound.
+	return requested.OldestOpenXID != 0 && (!requested.OldestOpenXID.Precedes(xmin) || !xmin.Precedes(r.xids.Xmax))
 }
 
 // readPieces returns the piece at pieceIndex of each requested value, or nil. All requests have the same relation.
@@ -135,7 +140,7 @@ func (r *chunkReader) readPieces(ctx context.Context, requests []request, pieceI
 	for _, result := range results {
 		for _, row := range result.Rows {
 			for _, index := range indexes[pg.OID(binary.BigEndian.Uint32(row[0]))] {
-				if r.isSameValue(pg.XID(binary.BigEndian.Uint64(row[1])), requests[index].xid) {
+				if r.isSameValue(pg.XID(binary.BigEndian.Uint64(row[1])), requests[index]) {
 					pieces[index] = row[2]
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
 )
@@ -38,16 +39,20 @@ func TestLaterValueWithTheSameOIDIsRejected(t *testing.T) {
 	t.Parallel()
 	reader := chunkReader{xids: pg.Snapshot{Xmin: 90, Xmax: 200, InProgress: []pg.XID{90}}}
 	for name, test := range map[string]struct {
-		xmin, mover pg.XID
-		expected    bool
+		xmin, oldestOpenXID, mover pg.XID
+		expected                   bool
 	}{
-		"older":                 {50, 100, true},
-		"written by the mover":  {100, 100, true},
-		"later":                 {150, 100, false},
-		"mover has not ended":   {150, 90, true},
-		"of an earlier XID era": {300, 100, true},
+		"older":                         {50, 80, 100, true},
+		"oldest open transaction":       {80, 80, 100, true},
+		"follows an open transaction":   {81, 80, 100, false},
+		"open transactions are unknown": {50, 0, 100, false},
+		"written by the mover":          {100, 80, 100, true},
+		"later":                         {150, 100, 100, false},
+		"mover has not ended":           {150, 80, 90, true},
+		"of an earlier XID era":         {300, 80, 100, true},
 	} {
-		if actual := reader.isSameValue(test.xmin, test.mover); actual != test.expected {
+		requested := request{ToastReference: entry.ToastReference{OldestOpenXID: test.oldestOpenXID}, xid: test.mover}
+		if actual := reader.isSameValue(test.xmin, requested); actual != test.expected {
 			t.Errorf("%s: expected %t, actual %t", name, test.expected, actual)
 		}
 	}
