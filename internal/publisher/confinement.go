@@ -48,6 +48,7 @@ func (e *MissingGrantsError) Unwrap() error {
 // it prefers one whose privileges all the others have, and then that of table $1. pgfanout_confined replaces an owner that the
 // session cannot become, unless the table has a function of a less privileged role, which can need that owner's privileges.
 // $2 is isCopy of chooseConfinement. Any other query converts text to the columns' types, which runs the code of their owners.
+// Without any such role, the owner of a schema counts, because it can give the name of a table or type to its own.
 const confinementSQL = `WITH RECURSIVE descendants AS (
 		SELECT $1::oid AS oid UNION SELECT inhrelid FROM descendants JOIN pg_class USING (oid) JOIN pg_inherits ON inhparent = oid WHERE relkind = 'p'
 	), ancestors AS (
@@ -72,10 +73,15 @@ const confinementSQL = `WITH RECURSIVE descendants AS (
 		UNION SELECT part FROM types JOIN pg_type ON oid = type, LATERAL (SELECT greatest(typelem, typbasetype)
 			UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid
 			UNION ALL SELECT unnest(ARRAY[rngtypid, rngsubtype]) FROM pg_range WHERE type IN (rngtypid, rngmultitypid)) parts (part) WHERE part >= 16384
-	), owners AS (
+	), object_owners AS (
 		TABLE table_owners UNION SELECT proowner FROM functions WHERE NOT EXISTS (TABLE table_owners)
 		UNION SELECT typowner FROM types JOIN pg_type ON oid = type
 		WHERE NOT pg_has_role(typowner, current_user, 'USAGE') AND NOT EXISTS (TABLE table_owners) AND NOT EXISTS (TABLE functions)
+	), owners AS (
+		TABLE object_owners UNION SELECT schema_owner FROM pg_namespace, pg_database,
+			LATERAL (SELECT CASE nspowner WHEN 'pg_database_owner'::regrole THEN datdba ELSE nspowner END) resolved (schema_owner)
+		WHERE pg_namespace.oid IN (SELECT relnamespace FROM tables, pg_class WHERE oid = ANY (oids) UNION SELECT typnamespace FROM types JOIN pg_type ON oid = type)
+			AND datname = current_database() AND NOT pg_has_role(schema_owner, current_user, 'USAGE') AND NOT EXISTS (TABLE object_owners)
 	), preferred AS (
 		SELECT coalesce(
 			(SELECT min(relowner) FROM owners o WHERE (SELECT bool_and(pg_has_role(relowner, o.relowner, 'USAGE')) FROM owners)),

@@ -110,3 +110,18 @@ func TestSuperuserIsConfinedBesideEventTrigger(t *testing.T) {
 		requireEqual(t, "state of the trigger", "A", pgserver.MustQueryValue[string](t, admin, "SELECT evtenabled::text FROM pg_event_trigger"), nil)
 	}
 }
+
+// The owner of the database owns the schema public, and replaces a superuser's table after the choice of the confinement.
+func TestReplacedTableIsQueriedAsSchemaOwner(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	conn := server.ConnectForTest(t, "postgres")
+	pgserver.MustExec(t, conn, "CREATE ROLE app; ALTER DATABASE postgres OWNER TO app; CREATE TABLE item (id int)")
+	confinement, err := ChooseConfinement(ctx, conn, pg.OID(pgserver.MustQueryValue[int64](t, conn, "SELECT 'item'::regclass::oid::int8")))
+	requireEqual(t, "confinement", nil, err, nil)
+	pgserver.MustExec(t, conn, "SET ROLE app; DROP TABLE item; CREATE VIEW item AS SELECT current_user::text; RESET ROLE")
+	var role string
+	err = confinement.RunQuery(ctx, conn, "TABLE public.item", func(query string) error { return conn.QueryRow(ctx, query).Scan(&role) })
+	requireEqual(t, "role", "app", role, err)
+}

@@ -99,24 +99,4 @@ With 0.4.0, the author's scenario for `ADD COLUMN` ran the function as `postgres
 
 ## The owner of a schema
 
-**This case is open.** The owner of a schema can drop and replace another role's objects in it, and is no controlling role. A superuser's table in such a schema has no executor, and its statements find it by name.
-In each test, the schema's owner replaced an object while the applier was idle, and the publisher then inserted rows.
-
-| The owner replaces | The write | Result |
-|---|---|---|
-| The table, with one whose `CHECK` calls its function | One row | A stop; the function does not run, because the statement contains the guard |
-| The schema, after renaming it | One row | The same |
-| A superuser's enum, with a domain | One row | A stop; the function does not run. `DROP TYPE ... CASCADE` also drops the column |
-| The table | `COPY` | **The function runs as `postgres`**, because the guard follows the write |
-| A partitioned table | One row, or many | **The function runs as `postgres`**, for the same reason |
-
-`schema_owners.txt` has the first three cases, and the script `schema_owner_replaces_table` has the others. A transaction that then fails does not undo a superuser's `COPY TO PROGRAM`.
-Not tested: hypertables, `TRUNCATE`, transactions with DDL, copies, `repair`, `verify`, the publisher, and a replacement between two statements of one transaction.
-
-These options were judged by reading, and not built:
-
-| Option | Why it is incomplete, or what it costs |
-|---|---|
-| Make the owners of the schemas of a table, its partitions and its types controlling roles | One more branch of `ownerCodeSQL`, and it covers every confined statement. But a superuser's tables in `public` of an ordinary role's database would lose `COPY`, their triggers would lose their privileges, and the minimal role would stop. `pg_database_owner` must be resolved to the database's owner |
-| Lock the table by name and evaluate the guard before the first write of each transaction | It adds no stop, and excludes `DROP TABLE`. But `ALTER SCHEMA ... RENAME` waits for no lock of a table, so an owner with `CREATE` on the database can still redirect the name after the guard. A transaction with DDL has no guard |
-| The same, with `FOR SHARE` on the schema's catalog row, as for an enum | It should exclude the rename, but needs a superuser, writes to that row in every transaction, and lets a prepared transaction delay each `GRANT` on the schema |
+The owner of a schema is no controlling role. [Name guards](name-guards.md) keep it from replacing a table.

@@ -126,7 +126,7 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 	if owner.HasCode() {
 		return execute(owner.ConfineStatement(statement.SQL, false))
 	}
-	return executeAsApplier(statement.SQL)
+	return executeAsApplier(owner.FormatUnconfined(statement.SQL))
 }
 
 // guardUntrustedTypes precedes a statement that runs as the applier's role; see store/functions/untrusted_types.sql.

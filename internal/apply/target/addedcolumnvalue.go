@@ -43,6 +43,7 @@ func (w *Writer) WriteAddedColumnValue(t *Table, index int, value entry.Value) (
 		w.queueConfinedInputs(t, sql, 1)
 		return nil
 	}
+	w.lockNames(t)
 	return w.queueInContext(t.getCodeContext(Update), func() error {
 		w.queueInputs(sql, 1)
 		return nil

@@ -251,7 +251,8 @@ type definition struct {
 	partitionRecordSQL string // "" without undecidedLeaves
 	defaults           []defaultRow
 	ownerCode          []ownerCodeRow
-	controllingRoles   []string // see executorrole.go
+	controllingRoles   []string             // see executorrole.go
+	nameDescriptions   []nameDescriptionRow // see names.go
 	confinementRole    confinementRole
 	executors          map[executorRole]executor
 	database           databaseRow // read only if canQuery
@@ -270,7 +271,8 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		for index := range names {
 			definitions[index] = &definition{}
 		}
-		var isInstalled, hasPartitionRecords bool
+		var isInstalled, hasPartitionRecords, hasNameGuard bool
+		batch.Queue(hasNameGuardSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&hasNameGuard) })
 		batch.Queue(hasPartitionRecordsSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&hasPartitionRecords) })
 		batch.Queue(isInstalledSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&isInstalled) })
 		queueRelations(batch, names, func(index int, row relationRow) { definitions[index].relation = row })
@@ -287,6 +289,7 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		queueTableRows(batch, ownerCodeSQL, definitions, func(d *definition) *[]ownerCodeRow {
 			return selectIf(d.relation.HasExpressions || d.relation.HasDefaults, &d.ownerCode)
 		})
+		queueTableRows(batch, nameDescriptionsSQL, definitions, func(d *definition) *[]nameDescriptionRow { return selectIf(hasNameGuard, &d.nameDescriptions) })
 		queueTableRows(batch, memberFingerprintsSQL, definitions, func(d *definition) *[]fingerprintRow { return selectIf(isInstalled, &d.memberFingerprints) })
 		queueTableRows(batch, typeFingerprintsSQL, definitions, func(d *definition) *[]fingerprintRow {
 			return selectIf(isInstalled && d.relation.HasExpressions, &d.typeFingerprints)

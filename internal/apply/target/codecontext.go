@@ -103,6 +103,9 @@ func (t *Table) formatContextClause() string {
 // QueueWrites adds statements that change the table to batch, with the role and the settings that a Writer gives
 // its triggers and defaults, and then fires the deferred triggers. Each argument is a number, a string or a *string.
 func (t *Table) QueueWrites(batch, writes *pgx.Batch) {
+	if !t.IsConfined() && t.needsNameGuard() {
+		batch.Queue(t.formatNameLock())
+	}
 	for _, sql := range t.GetChangeContext().ListSetupStatements() {
 		batch.Queue(sql)
 	}

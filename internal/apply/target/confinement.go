@@ -115,10 +115,14 @@ func (t *Table) IsConfined() bool { return t.executor != nil }
 
 // ConfineStatement returns a statement with the effect of sql, which has no parameters. If hasResult, both return one bigint.
 func (t *Table) ConfineStatement(sql string, hasResult bool) string {
-	switch {
-	case t.IsConfined():
+	if t.IsConfined() {
 		return t.executor.formatCall(pg.QuoteLiteral(sql), hasResult)
-	case t.hasCode && len(t.definition.memberFingerprints) > 0:
+	}
+	return t.formatWithLockedNames(t.formatWithSearchPath(sql, hasResult), hasResult)
+}
+
+func (t *Table) formatWithSearchPath(sql string, hasResult bool) string {
+	if t.hasCode && len(t.definition.memberFingerprints) > 0 {
 		return fmt.Sprintf("SELECT pgfanout.execute_with_user_search_path(%s, %t)", pg.QuoteLiteral(sql), hasResult)
 	}
 	return sql
@@ -128,11 +132,19 @@ func (t *Table) ConfineStatement(sql string, hasResult bool) string {
 func (t *Table) ConfineRead(sql string) string { return t.confineRead(sql, false) }
 
 // ConfineCount returns an expression for the result of query, which is one bigint.
-func (t *Table) ConfineCount(query string) string { return "(" + t.confineRead(query, true) + ")" }
+func (t *Table) ConfineCount(query string) string {
+	if t.IsConfined() {
+		return "(" + t.confineRead(query, true) + ")"
+	}
+	if t.needsNameGuard() {
+		query = "SELECT (" + query + ") WHERE " + t.formatNameGuard(t.OID)
+	}
+	return "(" + t.formatWithSearchPath(query, true) + ")"
+}
 
 // ConfineCondition returns an expression that is true if condition, which can query the table, is.
 func (t *Table) ConfineCondition(condition string) string {
-	if !t.IsConfined() && !t.hasCode {
+	if !t.IsConfined() && !t.hasCode && !t.needsNameGuard() {
 		return condition
 	}
 	return "(" + t.ConfineCount("SELECT pg_catalog.count(*) WHERE "+condition) + " > 0)"

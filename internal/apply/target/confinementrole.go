@@ -42,13 +42,7 @@ type confinementRole struct {
 const confinementRoleSQL = `
 WITH RECURSIVE members AS (
   SELECT oid, relnamespace, relrowsecurity, relacl, pg_has_role(relowner, 'USAGE') AS is_owned FROM pg_class WHERE oid = ANY ($2::oid[])
-), dependencies AS (
-  SELECT refclassid, refobjid FROM (SELECT 'pg_class'::regclass::oid, $1::oid UNION ALL SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = $1
-      UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = $1 AND contype = 'c' UNION ALL SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = $1) own (class, id),
-    LATERAL (SELECT refclassid, refobjid FROM pg_depend WHERE classid = class AND objid = id OFFSET 0) referenced
-  UNION SELECT referenced.* FROM dependencies d,
-    LATERAL (SELECT refclassid, refobjid FROM pg_depend WHERE classid = d.refclassid AND objid = d.refobjid AND d.refclassid <> 'pg_class'::regclass OFFSET 0) referenced
-), statements (step, is_required, sql, is_possible) AS (
+), ` + dependenciesSQL + `, statements (step, is_required, sql, is_possible) AS (
   SELECT 1, true, CASE WHEN role_oid IS NULL THEN format('CREATE ROLE %I', $3::text) || CASE WHEN NOT is_superuser THEN format(' ROLE %I', session_user) ELSE '' END
       WHEN NOT pg_has_role(session_user, role_oid, ` + setRolePrivilegeSQL + `) THEN format('GRANT %I TO %I', $3::text, session_user) END, is_superuser FROM settings
   UNION ALL SELECT 2, true, format('ALTER ROLE %I BYPASSRLS', $3::text), is_superuser FROM settings

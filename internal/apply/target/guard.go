@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
@@ -83,13 +84,14 @@ func (w *Writer) guardSeparately(t *Table) {
 // guardTruncation precedes a TRUNCATE, which runs in the table's executor only for a known trigger. The lock excludes a new trigger on any partition.
 // A guard cannot prove that there is none, because a transaction with DDL omits it.
 func (w *Writer) guardTruncation(t *Table) {
+	w.lockNames(t)
 	if !t.IsConfined() {
 		w.guardSeparately(t)
 		return
 	}
 	w.Conn.Queue("LOCK TABLE " + t.name + " IN ACCESS EXCLUSIVE MODE")
-	if t.executorRole != roleOwner || t.triggerKinds&Truncate == 0 {
-		w.Conn.Queue("SELECT pgfanout.require_no_truncate_trigger($1::int8::oid)", int64(t.OID))
+	if t.executorRole != roleOwner || t.triggerKinds&Truncate == 0 { // the table's owner can have given its name to another table
+		w.Conn.Queue("SELECT pgfanout.require_no_truncate_trigger(" + pg.QuoteLiteral(t.Source.Name.Quote()) + "::pg_catalog.text::pg_catalog.regclass)")
 	}
 	w.queueGuard(t)
 	w.deferGuard(t)

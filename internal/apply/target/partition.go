@@ -20,6 +20,7 @@ import (
 // lowest partition that it can determine. A wrong choice finds no row or violates the partition's bound, and
 // the replay of the failed batch names the table itself.
 type partition struct {
+	oid         pg.OID
 	name        string // as SQL
 	isLeaf      bool
 	memberCount int // of the partitions below it
@@ -102,10 +103,10 @@ func (c *Column) parseConstant(constant string) string {
 }
 
 func (t tableBuilder) addPartitions(rows []partitionRow) {
-	t.root = &partition{name: t.Source.Name.Quote(), isLeaf: !t.definition.relation.IsHypertable, column: -1}
+	t.root = &partition{oid: t.OID, name: t.Source.Name.Quote(), isLeaf: !t.definition.relation.IsHypertable, column: -1}
 	partitions := map[pg.OID]*partition{}
 	for index, row := range rows {
-		added := &partition{name: row.Name, isLeaf: row.IsLeaf, column: t.findRoutingColumn(row.KeyColumn)}
+		added := &partition{oid: row.OID, name: row.Name, isLeaf: row.IsLeaf, column: t.findRoutingColumn(row.KeyColumn)}
 		partitions[row.OID] = added
 		keyColumns, _ := t.findColumns(row.KeyColumns)
 		for _, column := range keyColumns {

@@ -60,7 +60,7 @@ func (t *Table) getStatement(s shape, addPlan func(shape)) string {
 		// Two descriptors or shapes can yield the same SQL but differ in the parameters that it does not use.
 		b := newBuilder(t, new(s))
 		sql = fmt.Sprintf("/* descriptor %x, parameters %x, size class %d, planner mode %d */ %s",
-			t.Source.ID, crc32.ChecksumIEEE([]byte(strings.Join(b.inputs, ""))), s.sizeClass, s.plannerMode, b.build())
+			t.Source.ID, crc32.ChecksumIEEE([]byte(strings.Join(b.inputs, ""))), s.sizeClass, s.plannerMode, b.appendNameGuard(b.build()))
 		t.statements[s] = sql
 		addPlan(s)
 	}

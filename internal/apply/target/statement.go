@@ -50,7 +50,11 @@ func (b *builder) addInput(typeName string) string {
 	if len(b.inputs) > 1 {
 		return value
 	}
-	if guard := b.formatGuard(b.shape); guard != "" {
+	guard := b.formatGuard(b.shape)
+	if b.shape.kinds&(Validate|ValidateIndexRow) != 0 && !b.IsConfined() && b.needsNameGuard() { // the parser calls the input function of a literal in a check
+		guard = strings.TrimSuffix(b.formatNameGuard(b.OID)+" AND "+guard, " AND ")
+	}
+	if guard != "" {
 		return "(CASE WHEN " + guard + " THEN " + value + " END)"
 	}
 	return value

@@ -15,9 +15,9 @@ func (t *Table) ConfineTransfer(sourceName string, destination schema.TableName,
 	case t.hasCode:
 		return confined
 	case t.IsConfined():
-		return fmt.Sprintf("SELECT pgfanout.execute_unless_code(%s, %s, %s)", pg.QuoteLiteral(sourceName), pg.QuoteLiteral(sql), pg.QuoteLiteral(confined))
+		return t.FormatUnconfined(fmt.Sprintf("SELECT pgfanout.execute_unless_code(%s, %s, %s)", pg.QuoteLiteral(sourceName), pg.QuoteLiteral(sql), pg.QuoteLiteral(confined)))
 	default:
-		return sql
+		return t.FormatUnconfined(sql)
 	}
 }
 
@@ -28,13 +28,13 @@ func (t *Table) ConfineForSameOwner(other schema.TableName, sql string) string {
 		return t.ConfineStatement(sql, false)
 	}
 	return "DO " + pg.QuoteLiteral(fmt.Sprintf("BEGIN EXECUTE (SELECT CASE count(DISTINCT relowner) WHEN 1 THEN %s ELSE %s END FROM pg_catalog.pg_class WHERE oid IN (%d::oid, %s::regclass)); END",
-		pg.QuoteLiteral(t.ConfineStatement(sql, false)), pg.QuoteLiteral(sql), t.OID, pg.QuoteLiteral(other.Quote())))
+		pg.QuoteLiteral(t.ConfineStatement(sql, false)), pg.QuoteLiteral(t.FormatUnconfined(sql)), t.OID, pg.QuoteLiteral(other.Quote())))
 }
 
 // ConfineDefinition is ConfineStatement for DDL with an expression that the server has printed. That text cannot qualify the
 // operator of CASE, NULLIF or IS DISTINCT FROM, so it needs the user's search_path even if it calls no function.
 func (t *Table) ConfineDefinition(sql string, runsAsOwner bool) string {
-	confined := &Table{definition: t.definition, hasCode: true}
+	confined := &Table{Source: t.Source, OID: t.OID, definition: t.definition, hasCode: true}
 	if t.IsConfined() && runsAsOwner {
 		confined.executor = new(*t.executor)
 		confined.executor.hasCode = true

@@ -82,7 +82,7 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 		canDelete = canDelete && !table.IsSequential && !table.IsConfined() && !table.definition.relation.MayBePublished
 	}
 	names = slices.Compact(names)
-	if canDelete {
+	if canDelete { // the earlier TRUNCATE has locked the names
 		for _, name := range names {
 			w.Conn.Queue("DELETE FROM " + name + " WHERE true")
 		}

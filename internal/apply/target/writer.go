@@ -313,7 +313,11 @@ func (t *Table) CanCopy() bool { return t.canCopy }
 
 // StartCopy queues the start of a COPY of the published columns, which pipeline.Conn.FinishCopy ends.
 func (w *Writer) StartCopy(t *Table) {
-	w.Conn.StartCopy("COPY " + t.Source.Name.Quote() + " (" + strings.Join(t.getColumnNames(), ", ") + ") FROM STDIN (FORMAT binary)")
+	sql := "COPY " + t.Source.Name.Quote() + " (" + strings.Join(t.getColumnNames(), ", ") + ") FROM STDIN (FORMAT binary)"
+	if t.needsNameGuard() && t.Source.Name.Namespace != "pgfanout" { // a COPY names no type
+		sql += " WHERE " + t.formatNameGuard(t.OID)
+	}
+	w.Conn.StartCopy(sql)
 }
 
 // AppendCopyRows appends the new tuples of operations to the open COPY.

@@ -39,7 +39,7 @@ func listFunctionNames(files []step) (names []string) {
 }
 
 // dropFunctionsSQL drops the executors and the functions whose names are in the array %s, after the domain and the triggers that call one.
-const dropFunctionsSQL = `DROP DOMAIN IF EXISTS pgfanout.guard; DO $$ DECLARE
+const dropFunctionsSQL = `DROP DOMAIN IF EXISTS pgfanout.guard, pgfanout.name_guard; DO $$ DECLARE
 	own constant oid[] := ARRAY(SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('pgfanout') AND (proname = ANY ('{%s}') OR proname ^@ 'execute_as_owner_'));
 	statement text;
 BEGIN

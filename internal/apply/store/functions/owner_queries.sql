@@ -35,8 +35,17 @@ DECLARE
     -- The table's own owner comes first.
     owner_oids constant oid[] := ARRAY(WITH RECURSIVE tree (member) AS (SELECT table_oid UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = member)) FROM tree)
         SELECT relowner FROM tree, LATERAL (SELECT relowner FROM pg_class WHERE oid = member OFFSET 0) c WHERE NOT pg_has_role(relowner, current_user, 'USAGE'));
+    schema_description constant text := pgfanout.describe_untrusted_schema((SELECT relnamespace FROM pg_class WHERE oid = table_oid));
+    descriptions constant text[] := ARRAY[schema_description, concat_ws(' ', 'pg_class'::regclass::oid, table_oid)];
     executor record;
 BEGIN
+    IF owner_oids = '{}' AND (schema_description IS NOT NULL OR pg_describe_object('pg_class'::regclass, table_oid, 0) IS NULL) THEN -- see target/names.go
+        IF starts_with(query, 'SELECT ') THEN
+            query := format('SELECT (%s) WHERE %L::pgfanout.name_guard[] IS NOT NULL', query, array_remove(descriptions, NULL));
+        ELSE
+            PERFORM pgfanout.lock_names(table_oid, array_remove(descriptions, NULL));
+        END IF;
+    END IF;
     IF owner_oids = '{}' AND pgfanout.has_planned_code(table_oid) THEN
         result := pgfanout.execute_with_user_search_path(query, true);
         RETURN;
