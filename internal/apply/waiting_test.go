@@ -130,16 +130,18 @@ func TestWaitFailsAtConflictAndDuringCopy(t *testing.T) {
 
 func TestPublicUsageExposesNoTableOrExecutor(t *testing.T) {
 	top, subscriber := createWaitingTopology(t, "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO application, PUBLIC; ALTER DEFAULT PRIVILEGES GRANT USAGE ON SCHEMAS TO application")
+	subscriber.MustExec(t, "ALTER DEFAULT PRIVILEGES GRANT ALL ON SEQUENCES TO application")
 	// The default privileges give the role USAGE of its own, with which it could already read the tables.
 	subscriber.MustExec(t, "CREATE SCHEMA pgfanout; REVOKE USAGE ON SCHEMA pgfanout FROM application")
+	subscriber.MustExec(t, "CREATE TABLE pgfanout.relays (name text)") // as on a subscriber that is also a publisher
 	topology.RequireNoError(t, top.StartDaemons(t.Context()))
 	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
 	top.RequireConverged(t)
 	reader := connectApplication(t, subscriber)
 	pgserver.MustExec(t, reader, waitSQL, readFlushLSN(t, top), "2 min")
-	const tablesSQL = "SELECT coalesce(string_agg(relname, ','), '') FROM pg_class WHERE relnamespace = 'pgfanout'::regnamespace AND relkind = 'r' AND has_table_privilege(oid, 'SELECT, INSERT')"
+	const tablesSQL = "SELECT coalesce(string_agg(relname, ','), '') FROM pg_class WHERE relnamespace = 'pgfanout'::regnamespace AND relkind IN ('r', 'S') AND has_table_privilege(oid, 'SELECT, INSERT, UPDATE')"
 	if names := pgserver.MustQueryValue[string](t, reader, tablesSQL); names != "" {
-		t.Errorf("expected no accessible table, actual %s", names)
+		t.Errorf("expected no accessible table or sequence, actual %s", names)
 	}
 	executor := subscriber.MustQueryText(t, "SELECT oid::regprocedure FROM pg_proc WHERE proname ^@ 'execute_as_owner' AND proowner = 'application'::regrole")
 	if _, err := reader.Exec(t.Context(), "ALTER FUNCTION "+executor+" SECURITY INVOKER"); !sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {

@@ -33,3 +33,13 @@ They moved to `pgfanout_executors`. The documented minimal role cannot create a 
 
 Default privileges on the store's tables had no effect without `USAGE`, so the applier revokes each grant whose role has no `USAGE` of its own. The other functions keep `EXECUTE` for `PUBLIC`. They run with their caller's privileges, and revoking it would have stopped a
 second applier's role that is granted access later.
+
+## Independent test
+
+A model that had not written the code checked 39,000 waits for commits, PREPAREs and verdicts by an ordinary role, under freight load on PostgreSQL 15 and 18. The faults were takeovers of appliers, crashes and failovers of the subscriber,
+`resync`, `skip` and `repair`; some waits ran on the subscriber's standby. None returned early, nor did a wait for an added table or a refused PREPARE. On an idle subscription the median was about 3 ms, inside and outside the slice (single runs on a busy machine).
+The executors' schema survived an upgrade from 0.4.0 with a transaction in doubt, restores of a dump (also with `--no-owner`, `--no-acl`, or without that schema), and `uninstall`.
+
+- Default privileges on the store's sequences took effect with the public `USAGE`, so a role could reset them; so did those on other tables of the schema, such as a cascading publisher's. The revocation now covers every relation of the schema.
+- A wait for `pg_current_wal_insert_lsn()` took 10 s to over 20 s on a quiet publisher with an open transaction, because nothing flushed its WAL. The manual's query now takes a transaction ID, and the wait took at most 0.2 s.
+- Not fixed: any role can now create an object that depends on a function or row type of the schema. PostgreSQL checks only `USAGE` on the schema when a view names a function. `uninstall` then fails and names the object, and a later migration must expect the same.

@@ -91,7 +91,7 @@ func Find(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 func (s *Store) ProtectTables(ctx context.Context) error {
 	names, err := subscriberSchema.ListTables()
 	if err == nil {
-		_, err = s.Conn.Exec(ctx, "SELECT pgfanout.protect_tables($1), pgfanout.grant_public_usage($1)", names)
+		_, err = s.Conn.Exec(ctx, "SELECT pgfanout.protect_tables($1), pgfanout.grant_public_usage()", names)
 	}
 	return err
 }

@@ -6,18 +6,19 @@ CREATE OR REPLACE FUNCTION pgfanout.get_executor_schema() RETURNS name LANGUAGE 
         AND nspowner = (SELECT nspowner FROM pg_namespace WHERE nspname = 'pgfanout')), 'pgfanout')
 $$;
 
--- Returns the statements that grant_public_usage has yet to run. table_names has the tables of the store.
-CREATE OR REPLACE FUNCTION pgfanout.format_public_usage(table_names text[]) RETURNS text LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+-- Returns the statements that grant_public_usage has yet to run.
+CREATE OR REPLACE FUNCTION pgfanout.format_public_usage() RETURNS text LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     SELECT concat_ws(';',
         (SELECT format('CREATE SCHEMA pgfanout_executors AUTHORIZATION %s', own.nspowner::regrole) WHERE executors.oid IS NULL),
         -- The roles of other appliers also create executors.
         (SELECT string_agg(format('GRANT ALL ON SCHEMA pgfanout_executors TO %s WITH GRANT OPTION', grantee::regrole), ';') FROM aclexplode(own.nspacl)
             WHERE privilege_type = 'CREATE' AND is_grantable AND grantee <> own.nspowner AND has_schema_privilege(grantee, executors.oid, 'CREATE WITH GRANT OPTION') IS NOT TRUE),
         (SELECT string_agg(format('DROP FUNCTION %s', oid::regprocedure), ';') FROM pg_proc WHERE proname LIKE 'execute\_as\_owner\_%' AND pronamespace = own.oid),
-        -- A privilege on a table, as from ALTER DEFAULT PRIVILEGES, has had no effect unless its role has USAGE of its own.
+        -- A privilege on a table or sequence, as from ALTER DEFAULT PRIVILEGES, has had no effect unless its role has USAGE of its own.
         (SELECT string_agg(DISTINCT format('REVOKE ALL ON %s FROM %s CASCADE', c.oid::regclass, coalesce(nullif(granted.grantee, 0)::regrole::text, 'PUBLIC')), ';')
-            FROM unnest(table_names) name JOIN pg_class c ON c.oid = to_regclass(name), aclexplode(relacl) granted
-            WHERE granted.grantee <> relowner AND grantor = relowner AND pg_has_role(relowner, 'USAGE') AND CASE WHEN granted.grantee = 0 THEN true ELSE NOT EXISTS (
+            FROM pg_depend JOIN pg_class c ON c.oid = objid, aclexplode(relacl) granted
+            WHERE refclassid = 'pg_namespace'::regclass AND refobjid = own.oid AND classid = 'pg_class'::regclass
+                AND granted.grantee <> relowner AND grantor = relowner AND pg_has_role(relowner, 'USAGE') AND CASE WHEN granted.grantee = 0 THEN true ELSE NOT EXISTS (
                 SELECT FROM (SELECT grantee FROM aclexplode(own.nspacl) WHERE privilege_type = 'USAGE' AND grantee <> 0
                     UNION SELECT unnest(ARRAY[own.nspowner, 'pg_read_all_data'::regrole, 'pg_write_all_data'::regrole])) users
                 WHERE pg_has_role(granted.grantee, users.grantee, 'USAGE')) END),
@@ -30,12 +31,12 @@ CREATE OR REPLACE FUNCTION pgfanout.format_public_usage(table_names text[]) RETU
 $$;
 
 -- Does nothing unless the role has the privileges of the schema's owner, and can use or create the executors' schema.
-CREATE OR REPLACE FUNCTION pgfanout.grant_public_usage(table_names text[]) RETURNS void LANGUAGE plpgsql
+CREATE OR REPLACE FUNCTION pgfanout.grant_public_usage() RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' AS $$
 BEGIN
-    IF pgfanout.format_public_usage(table_names) <> '' THEN
+    IF pgfanout.format_public_usage() <> '' THEN
         PERFORM pg_advisory_xact_lock('pgfanout'::regnamespace::int, 0); -- see provide_executor
-        EXECUTE coalesce(pgfanout.format_public_usage(table_names), '');
+        EXECUTE coalesce(pgfanout.format_public_usage(), '');
         -- Default privileges apply to schemas too.
         EXECUTE (SELECT coalesce(string_agg(DISTINCT format('REVOKE ALL ON SCHEMA pgfanout_executors FROM %s CASCADE', coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')), ';'), '')
             FROM pg_namespace, aclexplode(nspacl) WHERE nspname = 'pgfanout_executors' AND grantee <> nspowner AND NOT is_grantable);
