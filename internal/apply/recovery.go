@@ -29,7 +29,7 @@ func (a *applier) recoverState(ctx context.Context, control *connection.Control)
 	if err := a.subscriberTimeline.CheckConnection(ctx, subscriberStore.Conn); err != nil {
 		return nil, err
 	}
-	a.statusTracker.SetHasSeveralHosts(a.subscriberTimeline.Latest.Timeline != 0)
+	a.statusTracker.SetSubscriberTimeline(a.subscriberTimeline.Latest.Timeline)
 	if err := a.fenceEarlierSessions(ctx, subscriberStore); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 )
 
 // RunStandby is Run that waits until the subscription has no active applier, and waits again whenever it is superseded.
+// At a lost slot it keeps the lease and starts a new applier, because the next standby would take over only to exit too.
 func RunStandby(ctx context.Context, cfg *config.Config, name string, logger *slog.Logger, registry prometheus.Registerer) error {
 	subscription, err := cfg.GetSubscription(name)
 	if err != nil {
@@ -36,14 +38,24 @@ func RunStandby(ctx context.Context, cfg *config.Config, name string, logger *sl
 			return nil // ctx has ended
 		}
 		logger.Info("taking over the subscription")
-		a := newApplier(cfg, subscription, logger)
-		a.previousEpoch = &previousEpoch
-		err = a.run(ctx, registry, func(ctx context.Context) { standbyLease.Maintain(ctx, a.statusTracker.GetEpoch) })
+		for {
+			a := newApplier(cfg, subscription, logger)
+			a.previousEpoch = &previousEpoch
+			err = a.run(ctx, registry, func(ctx context.Context) { a.maintainLease(ctx, standbyLease) })
+			if !errors.Is(err, sessionerror.ErrLost) {
+				break
+			}
+			previousEpoch = cmp.Or(a.epoch, previousEpoch)
+		}
 		if !errors.Is(err, sessionerror.ErrSuperseded) {
 			return err
 		}
 		logger.Warn("another applier has taken over the subscription")
 	}
+}
+
+func (a *applier) maintainLease(ctx context.Context, held *lease.Lease) {
+	held.Maintain(ctx, a.statusTracker.GetEpoch, a.statusTracker.GetSubscriberTimeline)
 }
 
 // maintainLeaseForStandby lets an applier that was not started as a standby hold the lease once it has one. Until then it needs no connection for that.
@@ -52,7 +64,7 @@ func (a *applier) maintainLeaseForStandby(ctx context.Context, cfg *config.Confi
 	case <-a.relay.StandbyDetected:
 		activeLease := lease.Start(ctx, cfg, a.initialSubscription, a.logger, true)
 		defer activeLease.Close()
-		activeLease.Maintain(ctx, a.statusTracker.GetEpoch)
+		a.maintainLease(ctx, activeLease)
 	case <-ctx.Done():
 	}
 }

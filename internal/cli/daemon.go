@@ -72,7 +72,7 @@ retries while a relay or the subscriber is down, and while a conflict lasts. It 
 if its slot is lost, and with code 4 if another applier takes over. SIGTERM stops it cleanly.
 
 With --standby, the process waits while another applier of the subscription is active, takes over
-when that applier fails, and waits again instead of exiting with code 4.`,
+when that applier fails, and waits again instead of exiting with code 4. It also outlasts a lost slot.`,
 		Example: "  pgfanout apply warehouse_1\n  pgfanout apply warehouse_1 --standby\n  pgfanout apply warehouse_1 --create-tables",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {

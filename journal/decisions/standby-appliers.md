@@ -39,3 +39,23 @@ Time from the fault until a verdict arrived, one run of each test on a busy mach
 
 - A relay keeps its record in memory. If it restarts together with the active applier, the takeover needs 5 s.
 - Any role on the subscriber can hold the advisory lock, as it can the fence's, and so delay a takeover. It cannot cause a wrong row.
+
+## Independent test
+
+A model that had not written the code ran two standby appliers under freight load (500 transactions a second, a fifth of them prepared), with TLS and two relays, on PostgreSQL 15 and, through PgBouncer, on 18.
+The times are from single runs on a busy machine, until a row that was written after the fault arrived.
+
+| Fault | Seconds |
+|---|---|
+| Kill; also with a relay, or with the subscriber's primary | 1.1 to 1.7 |
+| Pause or silent links; also with a paused relay, or while a copy inserts rows | 5.6 to 7.6 |
+| Pause, with a silent primary of the subscriber and a failover | 3.5 to 3.7 |
+| Pause during the first copy, until that copy had ended | 10.3 |
+
+Restarts and crashes of the subscriber, and `resync`, `skip` and `repair` under `up`, caused no takeover. After a restart, PgBouncer's `server_login_retry` delayed the applier by 15 s. No run lost a row. Four defects were found and fixed:
+
+- After a promotion beside a running former primary, the applier moved but the lock did not. Both servers stored the same epoch, so a newly started standby displaced a healthy applier.
+  The holder now moves the lock with its applier, and a standby that finds the lock free first connects again. Watching for promotions in each process was rejected: the holder could leave before the standby.
+- At a lost slot, the two processes took over and exited in turn, ten times in 40 s. A standby now keeps the lease and starts a new applier. Keeping the same applier was tried first, but after `drop`, `status` did not show its state.
+- `status` listed a killed applier as active beside its successor.
+- A standby counted as ready until its first attempt to reach the subscriber had timed out.

@@ -45,6 +45,9 @@ func startAnnouncer(ctx context.Context, cfg *config.Config, subscriptionName st
 	a := &announcer{changed: make(chan struct{}, 1), firstResult: make(chan struct{}), relays: map[string]*relayState{}, request: protocol.ApplierRequest{
 		SlotRequest: protocol.SlotRequest{Subscription: subscriptionName}, Applier: protocol.Applier{ID: protocol.ApplierID(rand.Uint64()), Host: host, IsActive: isActive},
 	}}
+	if !isActive {
+		a.request.Error = errConnecting.Error()
+	}
 	a.closeFirstResult = sync.OnceFunc(func() { close(a.firstResult) })
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
@@ -135,7 +138,7 @@ func (a *announcer) setState(isActive bool, epoch store.Epoch, cause error) {
 	if cause != nil {
 		a.request.Error = cause.Error()
 	}
-	if a.request.IsActive != previous.IsActive || a.request.Epoch != previous.Epoch {
+	if a.request.IsActive != previous.IsActive || a.request.Epoch != previous.Epoch || (a.request.Error == "") != (previous.Error == "") {
 		select {
 		case a.changed <- struct{}{}:
 		default:

@@ -9,6 +9,7 @@
 //   - No relay has had a report of a connected applier for protocol.MaxApplierSilence.
 //
 // Otherwise the active applier may be using another server, which has its own locks, and two appliers would displace each other.
+// A failover keeps the stored epoch, so the holder moves the lock along with its applier, and a standby that finds the lock free connects again.
 //
 // The lease only selects a process. An applier runs until it is superseded, even without the lease, and store.Store.Fence alone keeps it from writing afterwards.
 package lease
@@ -21,6 +22,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
@@ -34,8 +36,17 @@ const (
 	vacancyDelay = 800 * time.Millisecond
 )
 
-// errNoRelay is the cause for which a process does not compete for the lease.
-var errNoRelay = errors.New("no relay answers")
+// The causes for which a process does not compete for the lease.
+var (
+	errNoRelay    = errors.New("no relay answers")
+	errConnecting = errors.New("the connection to the subscriber is pending")
+)
+
+// vacancy is the period in which the lock of one server has been free at each attempt. Its zero value means that the lock is not free.
+type vacancy struct {
+	start    time.Time
+	timeline pg.TimelineID // see lock.getTimeline
+}
 
 // Lease is one process's part in the competition. Its methods must not be called concurrently, except for GetError.
 type Lease struct {
@@ -49,7 +60,7 @@ type Lease struct {
 
 // Start announces the process to the relays until Close. isActive tells whether it already applies the subscription.
 func Start(ctx context.Context, cfg *config.Config, subscription *config.Subscription, logger *slog.Logger, isActive bool) *Lease {
-	return &Lease{lock: lock{subscription: subscription}, relays: startAnnouncer(ctx, cfg, subscription.Name, isActive), logger: logger, err: errNoRelay}
+	return &Lease{lock: lock{subscription: subscription}, relays: startAnnouncer(ctx, cfg, subscription.Name, isActive), logger: logger, err: errConnecting}
 }
 
 // Close releases the lease.
@@ -65,22 +76,26 @@ func (l *Lease) GetError() error {
 	return l.err
 }
 
+func (l *Lease) publishState(isActive bool, err error) {
+	l.mutex.Lock()
+	l.err = err
+	l.mutex.Unlock()
+	l.relays.setState(isActive, 0, err)
+}
+
 // AwaitTakeover releases the lease, and returns once the process has acquired it and may take over. The result is the epoch that the
 // process must replace; see store.Store.ClaimEpoch. The only error is that of ctx.
 func (l *Lease) AwaitTakeover(ctx context.Context) (previous store.Epoch, err error) {
+	l.publishState(false, errConnecting)
 	l.lock.release()
-	l.relays.setState(false, 0, nil)
-	var vacancyStart time.Time
+	var current vacancy
 	for lastText := ""; ; {
 		var isAcquired bool
-		previous, isAcquired, err = l.attemptTakeover(ctx, &vacancyStart)
+		previous, isAcquired, err = l.attemptTakeover(ctx, &current)
 		if ctx.Err() != nil {
 			return 0, ctx.Err()
 		}
-		l.mutex.Lock()
-		l.err = err
-		l.mutex.Unlock()
-		l.relays.setState(isAcquired, 0, err)
+		l.publishState(isAcquired, err)
 		switch {
 		case isAcquired:
 			return previous, nil
@@ -96,22 +111,26 @@ func (l *Lease) AwaitTakeover(ctx context.Context) (previous store.Epoch, err er
 	}
 }
 
-// attemptTakeover maintains vacancyStart, which is zero unless the lock has been free at each attempt since that time.
-func (l *Lease) attemptTakeover(ctx context.Context, vacancyStart *time.Time) (stored store.Epoch, isAcquired bool, err error) {
+// attemptTakeover updates current.
+func (l *Lease) attemptTakeover(ctx context.Context, current *vacancy) (stored store.Epoch, isAcquired bool, err error) {
 	known, err := l.relays.getResponse(ctx, 2*renewalInterval)
 	isFree := false
 	if err == nil {
 		stored, isFree, err = l.lock.inspect(ctx)
 	}
 	if err != nil || !isFree {
-		*vacancyStart = time.Time{}
+		*current = vacancy{}
 		return 0, false, err
 	}
-	if vacancyStart.IsZero() {
-		*vacancyStart = time.Now()
+	if timeline := l.lock.getTimeline(); current.start.IsZero() || timeline != current.timeline {
+		*current = vacancy{start: time.Now(), timeline: timeline}
+		if timeline != 0 { // another host may have been promoted since the connection was opened
+			l.lock.release()
+			return 0, false, nil
+		}
 	}
 	isFirstApplier := stored == 0 && known.Epoch == 0
-	if !isFirstApplier && time.Since(*vacancyStart) < vacancyDelay {
+	if !isFirstApplier && time.Since(current.start) < vacancyDelay {
 		return 0, false, nil
 	}
 	if isFirstApplier || mayTakeOver(stored, known) {
@@ -120,7 +139,7 @@ func (l *Lease) attemptTakeover(ctx context.Context, vacancyStart *time.Time) (s
 	}
 	if store.Epoch(known.Epoch) > stored { // this server may be a former primary
 		l.lock.release()
-		*vacancyStart = time.Time{}
+		*current = vacancy{}
 	}
 	return 0, false, nil
 }
@@ -131,9 +150,16 @@ func mayTakeOver(stored store.Epoch, known protocol.ApplierResponse) bool {
 }
 
 // Maintain keeps the lease for the active applier until ctx ends, and acquires it whenever it is free. getEpoch returns 0 until the applier has an epoch.
-func (l *Lease) Maintain(ctx context.Context, getEpoch func() store.Epoch) {
+// getTimeline returns sqlconn.GetTimeline of the applier's last session.
+func (l *Lease) Maintain(ctx context.Context, getEpoch func() store.Epoch, getTimeline func() pg.TimelineID) {
 	wasHeld := false
+	var applierTimeline pg.TimelineID
 	for ; ctx.Err() == nil; _ = task.Sleep(ctx, pollInterval) {
+		if timeline := getTimeline(); timeline != applierTimeline {
+			if applierTimeline = timeline; timeline != l.lock.getTimeline() {
+				l.lock.release()
+			}
+		}
 		if wasHeld = wasHeld || l.lock.isHeld; wasHeld {
 			l.relays.setState(true, getEpoch(), nil)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
@@ -91,6 +92,14 @@ func (l *lock) acquire(ctx context.Context) (isHeld bool, err error) {
 		return l.conn.QueryRow(ctx, "SELECT pg_catalog.pg_try_advisory_lock($1, $2)", l.getKey()...).Scan(&l.isHeld)
 	})
 	return l.isHeld, err
+}
+
+// getTimeline returns 0 if there is no connection, or if the DSN has one host.
+func (l *lock) getTimeline() pg.TimelineID {
+	if l.conn == nil {
+		return 0
+	}
+	return sqlconn.GetTimeline(l.conn)
 }
 
 // release closes the connection.

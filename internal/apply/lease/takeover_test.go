@@ -215,10 +215,14 @@ func (f *fixture) startSubscriberStandby() *pgserver.Server {
 	return server
 }
 
+func (f *fixture) formatDSN(first, second *pgserver.Server) string {
+	return fmt.Sprintf("%s host=%s,%s port=%d,%d", f.subscriber.GetDSN(), first.Host, second.Host, first.Port, second.Port)
+}
+
 func TestStandbyFollowsSubscriberFailover(t *testing.T) {
 	f := newFixture(t)
 	primary, successor := f.subscriber.Server, f.startSubscriberStandby()
-	active, standby := f.startPair(fmt.Sprintf("%s host=%s,%s port=%d,%d", f.subscriber.GetDSN(), primary.Host, successor.Host, primary.Port, successor.Port), "--standby")
+	active, standby := f.startPair(f.formatDSN(primary, successor), "--standby")
 	f.requireFlow()
 	active.Kill()
 	topology.RequireNoError(t, primary.Stop(t.Context()))
@@ -226,6 +230,45 @@ func TestStandbyFollowsSubscriberFailover(t *testing.T) {
 	f.subscriber.Server = successor
 	f.requireFlow()
 	f.requireTakeoverCount(standby, 1)
+}
+
+// Both servers store the active applier's epoch, and the former primary closes no connection.
+func TestLeaseLeavesRunningFormerPrimary(t *testing.T) {
+	f := newFixture(t)
+	successor := f.startSubscriberStandby()
+	dsn := f.formatDSN(f.subscriber.Server, successor)
+	active, earlier := f.startPair(dsn, "--standby")
+	topology.RequireNoError(t, successor.Promote(t.Context()))
+	f.subscriber.Server = successor
+	f.Publisher.MustExec(t, "INSERT INTO orders VALUES (0)")
+	f.waitUntil(func() error { return f.CompareSlices(t.Context()) })
+	later := f.startMachine("third", successor, dsn, "--standby")
+	time.Sleep(stableDuration)
+	f.requireTakeoverCount(active, 1)
+	f.requireTakeoverCount(earlier, 0)
+	f.requireTakeoverCount(later, 0)
+}
+
+func TestLostSlotCausesNoTakeover(t *testing.T) {
+	f := newFixture(t)
+	active, standby := f.startPair("", "--standby")
+	f.MustRunCommand(t, "drop", "depot")
+	f.RequireState(t, "depot", "lost")
+	time.Sleep(stableDuration)
+	f.MustRunCommand(t, "resync", "depot")
+	f.requireFlow()
+	f.requireTakeoverCount(active, 1)
+	f.requireTakeoverCount(standby, 0)
+}
+
+func TestStandbyIsNotReadyBeforeItReachesSubscriber(t *testing.T) {
+	f := newFixture(t)
+	f.startMachine("first", f.subscriber.Server, "")
+	f.requireFlow()
+	link := f.startProxy(f.subscriber.Server.GetAddress())
+	link.Silence(proxy.BothDirections)
+	f.startMachine("second", f.subscriber.Server, fmt.Sprintf("%s port=%d connect_timeout=600", f.subscriber.GetDSN(), link.GetPort()), "--standby")
+	f.requireAppliers("cannot take over", "no standby is ready")
 }
 
 // Each server has its own locks, so the lock alone would let both appliers take over in turn.

@@ -1,10 +1,19 @@
 package status
 
-// SetHasSeveralHosts decides whether a report depends on the comparison of the subscriber's hosts.
-func (p *Tracker) SetHasSeveralHosts(hasSeveralHosts bool) {
+import "pgfanout/internal/base/pg"
+
+// SetSubscriberTimeline takes 0 if the subscriber has one host. Otherwise a report depends on the comparison of the hosts.
+func (p *Tracker) SetSubscriberTimeline(timeline pg.TimelineID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.hasSeveralHosts = hasSeveralHosts
+	p.timeline = timeline
+}
+
+// GetSubscriberTimeline returns 0 until SetSubscriberTimeline.
+func (p *Tracker) GetSubscriberTimeline() pg.TimelineID {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.timeline
 }
 
 // StartHostCheck precedes a comparison of the subscriber's hosts.

@@ -46,7 +46,7 @@ func (p *Tracker) GetReport() protocol.Report {
 		report.AppliedTime = p.total.Time.ToTime()
 	}
 	report.Check = &protocol.StateCheck{After: p.checkTimes.checkedAfter, HasPendingCopy: p.getMark().HasPendingCopy || p.confirmed.HasPendingCopy || p.HasManyStagingTables.Load() || p.hasUnprovenTable}
-	if p.hasSeveralHosts {
+	if p.timeline != 0 {
 		report.Check.After = min(report.Check.After, p.checkTimes.hostsCheckedAfter)
 	}
 	switch current := p.getProblem(); {

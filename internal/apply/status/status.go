@@ -80,7 +80,7 @@ type Tracker struct {
 	missingRows      *sessionerror.Reported // set by fileChecker
 	hasUnprovenTable bool                   // likewise
 	checkTimes       checkTimes
-	hasSeveralHosts  bool
+	timeline         pg.TimelineID // see SetSubscriberTimeline
 	followedEpoch    protocol.FollowedEpoch
 	lossReport       error // a relay's answer that the slot is lost
 }

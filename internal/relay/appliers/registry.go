@@ -38,6 +38,7 @@ type subscription struct {
 
 type process struct {
 	protocol.Applier
+	epoch       int64 // see protocol.ApplierRequest
 	requestTime time.Time
 }
 
@@ -94,17 +95,20 @@ func (r *Registry) RecordApplier(request *protocol.ApplierRequest, now time.Time
 	}
 	applier := request.Applier
 	applier.Error = strings.Clone(applier.Error[:min(len(applier.Error), maxTextSize)])
-	s.processes[request.ID] = process{Applier: applier, requestTime: now}
+	s.processes[request.ID] = process{Applier: applier, epoch: request.Epoch, requestTime: now}
 	s.recordEpoch(request.Epoch, true, now)
 	return protocol.ApplierResponse{Epoch: s.epoch, HasLease: s.hasLease, Silence: now.Sub(s.connectedTime)}, nil
 }
 
-// ListAppliers returns the subscription's processes that compete for its lease, by their hosts.
+// ListAppliers returns the subscription's processes that compete for its lease, by their hosts. It omits a superseded applier, which may have been killed.
 func (r *Registry) ListAppliers(name string, now time.Time) (list []protocol.Applier) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, p := range r.getSubscription(name, now).processes {
-		list = append(list, p.Applier)
+	s := r.getSubscription(name, now)
+	for _, p := range s.processes {
+		if p.epoch == 0 || p.epoch >= s.epoch {
+			list = append(list, p.Applier)
+		}
 	}
 	slices.SortFunc(list, func(a, b protocol.Applier) int { return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.ID, b.ID)) })
 	return list

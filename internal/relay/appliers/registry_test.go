@@ -1,6 +1,7 @@
 package appliers
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,20 @@ func TestLeaseBelongsOnlyToTheLatestEpoch(t *testing.T) {
 		t.Fatal("expected a standby")
 	}
 	requireResponse(newRequest(2, 0), protocol.ApplierResponse{Epoch: 5, Silence: time.Minute})
+}
+
+func TestListOmitsSupersededApplier(t *testing.T) {
+	now := time.Unix(1, 0)
+	registry := NewRegistry(now)
+	for _, request := range []*protocol.ApplierRequest{newRequest(1, 10), newRequest(2, 20), newRequest(3, 0)} {
+		if _, err := registry.RecordApplier(request, now); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expected := []protocol.Applier{{ID: 2, IsActive: true}, {ID: 3}}
+	if actual := registry.ListAppliers("depot", now); !slices.Equal(actual, expected) {
+		t.Fatalf("appliers: expected %+v, actual %+v", expected, actual)
+	}
 }
 
 func TestRegistryLimitsTheProcessesOfOneSubscription(t *testing.T) {
