@@ -3,7 +3,6 @@ package copier
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
@@ -88,17 +87,15 @@ func (r *Result) formatKeyedInstallation(table *stagedTable, destination *target
 	preinstalled := table.preinstalled
 	merge := preinstalled.merge
 	merge.CopyGenerator = table.newGenerator(destination)
-	var body strings.Builder
-	if preinstalled.hasOwnRows {
-		body.WriteString(formatExecutions(destination, merge.ListOwnRowDeletions(table.needsFullMerge)))
+	if preinstalled.hasOwnRows { // the full merge would save those that are outdated
+		fullInstallation = formatExecutions(destination, merge.ListOwnRowDeletions(table.needsFullMerge)) + fullInstallation
 	}
 	isLarge := preinstalled.pendingKeyCount >= minLargeRowCount
 	if table.needsFullMerge || isLarge && preinstalled.pendingKeyCount*lookupCostFactor > preinstalled.stagedRowCount || !r.isMergeKeyed(table, destination) {
-		return body.String() + fullInstallation
+		return fullInstallation
 	}
-	// The first reduction keeps the merge from waiting for a prepared transaction that has locked an equal row.
-	fmt.Fprintf(&body, `%s IF EXISTS (TABLE %s) THEN BEGIN %s IF EXISTS (TABLE %[2]s) THEN RAISE unique_violation; END IF;
-		EXCEPTION WHEN unique_violation OR exclusion_violation THEN %[4]s END; END IF;`, formatExecutions(destination, merge.ListReductionStatements(false)), merge.Keys,
-		formatExecutions(destination, merge.ListKeyedMergeStatements(r.getMergeOptions(table, true))), fullInstallation)
-	return body.String()
+	// The first reduction usually leaves nothing to merge.
+	return fmt.Sprintf(`BEGIN %s IF EXISTS (%s) THEN %s IF EXISTS (%[2]s) THEN RAISE unique_violation; END IF; END IF;
+		EXCEPTION WHEN unique_violation OR exclusion_violation THEN %[4]s END;`, formatExecutions(destination, merge.ListReductionStatements(preinstalled.hasOwnRows)),
+		merge.GetPendingQuery(), formatExecutions(destination, merge.ListKeyedMergeStatements(r.getMergeOptions(table, true))), fullInstallation)
 }

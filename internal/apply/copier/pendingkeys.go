@@ -98,8 +98,7 @@ func (l *loader) planPreinstallation(ctx context.Context, result *Result, table 
 			return nil, err
 		}
 	}
-	var hasIndex bool
-	if err = l.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_catalog.pg_index WHERE indrelid = $1)", table.model.OID).Scan(&hasIndex); err != nil {
+	if err = l.findLookupIndex(ctx, table); err != nil {
 		return nil, err
 	}
 	switch {
@@ -108,7 +107,7 @@ func (l *loader) planPreinstallation(ctx context.Context, result *Result, table 
 	case planned.isUnmapped && !planned.merge.HasUnmappedKey():
 		table.fullMergeReason = "its key needs a conversion"
 		return nil, nil
-	case table.keyColumns == nil || !hasIndex || !slices.Equal(slices.Sorted(slices.Values(table.keyColumns)), slices.Sorted(slices.Values(destination.Key))),
+	case table.keyColumns == nil || !table.hasIndex || !slices.Equal(slices.Sorted(slices.Values(table.keyColumns)), slices.Sorted(slices.Values(destination.Key))),
 		!planned.isAdded && !planned.merge.IsKeyUnique(parseDefinition(table.plan)):
 		table.fullMergeReason = "it has no key that is unique on both servers"
 		return nil, nil
@@ -117,7 +116,7 @@ func (l *loader) planPreinstallation(ctx context.Context, result *Result, table 
 		return nil, nil
 	}
 	planned.merge.Keys = table.staging.GetPendingTableName().Quote()
-	planned.pendingModel, err = l.recreateKeyTable(ctx, table, table.staging.GetPendingTableName())
+	planned.pendingModel, err = l.recreateKeyTable(ctx, table, table.staging.GetPendingTableName(), planned.merge.GetPassColumnSQL())
 	return planned, err
 }
 
@@ -333,7 +332,7 @@ func (p *preinstallation) insertRows(table *preinstalledTable, progress *Progres
 }
 
 func (p *preinstallation) countKeys(table *preinstalledTable) error {
-	return p.queryValue(p.ctx, "SELECT pg_catalog.count(*) FROM "+table.merge.Keys, &table.pendingKeyCount)
+	return p.queryValue(p.ctx, "SELECT pg_catalog.count(*) FROM ("+table.merge.GetPendingQuery()+") pending", &table.pendingKeyCount)
 }
 
 // reduceKeys removes the pending keys that need no write any more. An added table then has none.
@@ -352,6 +351,9 @@ func (p *preinstallation) reduceKeys(table *preinstalledTable) error {
 		statements = table.merge.ListReplacementStatements()
 	}
 	if err := p.runBulk(statements...); err != nil {
+		return err
+	}
+	if _, err := p.conn.Exec(p.ctx, table.merge.AdvancePass()); err != nil {
 		return err
 	}
 	if err := p.countKeys(table); err != nil || !table.isAdded || table.pendingKeyCount == 0 {

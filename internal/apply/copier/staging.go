@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,7 @@ type stagedTable struct {
 	staging         *store.Staging
 	model, keyModel *target.Table // of the staging table, and of its key table if a refresh is due
 	indexStatements []string
+	hasIndex        bool // that of listLookupIndexes, as of findLookupIndex
 	needsStatistics bool
 	restartCount    int // Restart.Count if this round has discarded its rows, and otherwise 0
 	// subscriberTable is destination also for an unmapped staging table, unless the subscriber's table cannot receive source so far.
@@ -421,14 +423,21 @@ func (l *loader) createKeyTable(ctx context.Context, table *stagedTable, snapsho
 	if table.keyColumns == nil || table.staging.SnapshotID == snapshotID || !table.plan.HasChanges {
 		return nil
 	}
-	table.keyModel, err = l.recreateKeyTable(ctx, table, table.staging.GetKeyTableName())
-	return err
+	if table.keyModel, err = l.recreateKeyTable(ctx, table, table.staging.GetKeyTableName()); err != nil {
+		return err
+	}
+	return l.findLookupIndex(ctx, table)
+}
+
+// findLookupIndex sets table.hasIndex.
+func (l *loader) findLookupIndex(ctx context.Context, table *stagedTable) error {
+	return l.Conn.QueryRow(ctx, "SELECT pg_catalog.to_regclass($1) IS NOT NULL", "pgfanout."+table.staging.Name+"_lookup").Scan(&table.hasIndex)
 }
 
 // recreateKeyTable returns the model of an empty table for the keys of table. An earlier one can have the columns of another key.
-func (l *loader) recreateKeyTable(ctx context.Context, table *stagedTable, keyTable schema.TableName) (*target.Table, error) {
+func (l *loader) recreateKeyTable(ctx context.Context, table *stagedTable, keyTable schema.TableName, laterStatements ...string) (*target.Table, error) {
 	sql := "DROP TABLE IF EXISTS " + keyTable.Quote() + "; " + target.NewCopyGenerator(table.model).GetKeyTableSQL(keyTable.Quote(), table.keyColumns)
-	if _, err := l.Conn.Exec(ctx, sql); err != nil {
+	if _, err := l.Conn.Exec(ctx, strings.Join(append([]string{sql}, laterStatements...), ";")); err != nil {
 		return nil, err
 	}
 	return target.Load(ctx, l.Conn, renameDescriptor(table.source, keyTable, table.keyColumns))

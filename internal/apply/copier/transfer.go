@@ -190,9 +190,11 @@ func (t *tableTransfer) refreshRows(ctx context.Context, w *worker) error {
 			}
 			areKeysDeleted = true
 		}
-		w.queueStatement("SET LOCAL enable_seqscan = on")
-		w.queueStatement("SET LOCAL enable_hashjoin = on")
-		w.queueStatement("SET LOCAL enable_sort = on")
+		if !table.hasIndex { // a scan would make every pass as long as the table, however few keys have changed
+			w.queueStatement("SET LOCAL enable_seqscan = on")
+			w.queueStatement("SET LOCAL enable_hashjoin = on")
+			w.queueStatement("SET LOCAL enable_sort = on")
+		}
 		w.queueStatement("TRUNCATE " + table.staging.GetKeyTableName().Quote())
 		err := t.readRange(ctx, protocol.RangeRequest{KeyColumns: table.keyColumns}, func(rows []entry.Message) error {
 			keyCount := slices.IndexFunc(rows, func(row entry.Message) bool { return row.GetKind() != entry.MessageDelete })
@@ -210,7 +212,7 @@ func (t *tableTransfer) refreshRows(ctx context.Context, w *worker) error {
 		}
 		deleteKeys()
 		if preinstalled := t.Preinstaller.findTable(table.staging.Name); preinstalled != nil {
-			w.queueStatement("INSERT INTO " + preinstalled.merge.Keys + " TABLE " + table.staging.GetKeyTableName().Quote())
+			w.queueStatement(preinstalled.merge.GetAdditionSQL(table.staging.GetKeyTableName().Quote()))
 		}
 	}
 	return w.runStatements(table.staging.GetRefreshedSQL(t.snapshotID, table.listScanIDs()), "COMMIT")

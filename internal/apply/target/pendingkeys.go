@@ -2,6 +2,7 @@ package target
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -14,11 +15,34 @@ import (
 type KeyedMerge struct {
 	CopyGenerator
 	Rows string // the staging table, or the result of GetConversionSQL
-	Keys string // a table from GetKeyTableSQL for Key
+	Keys string // a table from GetKeyTableSQL for Key, after GetPassColumnSQL
+	// Pass numbers the reductions. Only the keys from this pass on are pending, so that an index skips the removed ones, which no VACUUM can.
+	Pass int
+}
+
+// GetPassColumnSQL returns the statements that complete Keys. A key without a pass stays pending, as those of a Copy entry do.
+func (m KeyedMerge) GetPassColumnSQL() string {
+	return fmt.Sprintf("ALTER TABLE %s ADD pgfanout_pass pg_catalog.int4 DEFAULT %d; CREATE INDEX ON %[1]s (pgfanout_pass)", m.Keys, math.MaxInt32)
+}
+
+// GetAdditionSQL returns the statement that makes the keys of another table from GetKeyTableSQL pending.
+func (m KeyedMerge) GetAdditionSQL(keyTable string) string {
+	return fmt.Sprintf("INSERT INTO %s SELECT *, %d FROM %s", m.Keys, m.Pass, keyTable)
+}
+
+// GetPendingQuery returns a query with a row for each pending key. It needs a writer's planner settings.
+func (m KeyedMerge) GetPendingQuery() string {
+	return fmt.Sprintf("SELECT FROM %s WHERE pgfanout_pass >= %d", m.Keys, m.Pass)
+}
+
+// AdvancePass returns the statement that moves the pending keys to the next Pass.
+func (m *KeyedMerge) AdvancePass() string {
+	m.Pass++
+	return fmt.Sprintf("UPDATE %s SET pgfanout_pass = %d WHERE pgfanout_pass = %d", m.Keys, m.Pass, m.Pass-1)
 }
 
 // useLookupsSQL lasts until pgfanout.execute_bulk returns. Neither the pending keys nor uncommitted rows have statistics.
-const useLookupsSQL = "SET LOCAL enable_nestloop = on; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_material = off;"
+const useLookupsSQL = "SET LOCAL enable_seqscan = off; SET LOCAL enable_nestloop = on; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_material = off;"
 
 // isOwnRowSQL is the condition that the current transaction has written the row t, outside a subtransaction.
 const isOwnRowSQL = "t.xmin OPERATOR(pg_catalog.=) pg_catalog.pg_current_xact_id()::pg_catalog.xid"
@@ -46,7 +70,8 @@ func (t *Table) formatKeyCondition(left, right string) string {
 // keyedStatements is a KeyedMerge whose tables the role of its statements can use.
 type keyedStatements struct {
 	*merge
-	keys string
+	keys      string
+	isPending string // the condition for a row k of keys
 	// plainSource is merge.source for a statement that writes no row of the table.
 	plainSource string
 }
@@ -58,13 +83,13 @@ func (m KeyedMerge) formatScript(options MergeOptions, listStatements func(keyed
 			statements = append(statements, "GRANT INSERT, DELETE ON "+shared[1]+" TO "+m.ownerRole)
 		}
 		plainSource := "(SELECT " + m.formatAllColumns("%[1]s AS pgfanout_%[2]d") + " FROM " + shared[0] + " s) s"
-		return append(statements, listStatements(keyedStatements{newMerge(m.CopyGenerator, shared[0], options), shared[1], plainSource})...)
+		return append(statements, listStatements(keyedStatements{newMerge(m.CopyGenerator, shared[0], options), shared[1], fmt.Sprint("k.pgfanout_pass >= ", m.Pass), plainSource})...)
 	}, m.Rows, m.Keys)
 }
 
 // formatPendingCondition returns the condition that the row of alias has a pending key.
 func (s keyedStatements) formatPendingCondition(alias string) string {
-	return "EXISTS (SELECT FROM " + s.keys + " k WHERE " + s.formatKeyCondition(alias, "k") + ")"
+	return "EXISTS (SELECT FROM " + s.keys + " k WHERE " + s.isPending + " AND " + s.formatKeyCondition(alias, "k") + ")"
 }
 
 func (s keyedStatements) confineLookups(sql string) string {
@@ -78,7 +103,7 @@ func (s keyedStatements) formatRowEquality() string {
 
 // buildReduction removes the pending keys whose rows are equal or absent on both sides. No lookup finds a key with a NULL, so that key stays.
 func (s keyedStatements) buildReduction() string {
-	return s.confineLookups(fmt.Sprintf(`DELETE FROM %s k WHERE pg_catalog.num_nulls(%s) = 0 AND coalesce(
+	return s.confineLookups(fmt.Sprintf(`DELETE FROM %s k WHERE `+s.isPending+` AND pg_catalog.num_nulls(%s) = 0 AND coalesce(
 		(SELECT pg_catalog.bool_and(EXISTS (SELECT FROM %s t WHERE %s AND %s OFFSET 0)) FROM %s WHERE %s), NOT EXISTS (SELECT FROM %[3]s t WHERE %[8]s OFFSET 0))`,
 		s.keys, s.formatColumns(s.Key, "k.%[1]s", ", "), s.name, s.formatKeyCondition("t", "s"), s.formatRowEquality(), s.plainSource,
 		s.formatKeyCondition("s", "k"), s.formatKeyCondition("t", "k")))
@@ -98,8 +123,8 @@ func (s keyedStatements) buildInsertion(condition string) string {
 // ListComparisonStatements reads both tables, and adds the keys that differ to the pending keys.
 func (m KeyedMerge) ListComparisonStatements() []string {
 	return m.formatScript(MergeOptions{}, func(s keyedStatements) []string {
-		return []string{s.ConfineStatement(fmt.Sprintf("INSERT INTO %s SELECT %s FROM %s FULL JOIN %s t ON %s WHERE pg_catalog.num_nulls(%s) > 0 OR NOT %s",
-			s.keys, s.formatColumns(s.Key, "coalesce(s.pgfanout_%[2]d, t.%[1]s)", ", "), s.plainSource, s.name, s.formatKeyCondition("t", "s"),
+		return []string{s.ConfineStatement(fmt.Sprintf("INSERT INTO %s SELECT %s, %d FROM %s FULL JOIN %s t ON %s WHERE pg_catalog.num_nulls(%s) > 0 OR NOT %s",
+			s.keys, s.formatColumns(s.Key, "coalesce(s.pgfanout_%[2]d, t.%[1]s)", ", "), m.Pass, s.plainSource, s.name, s.formatKeyCondition("t", "s"),
 			s.formatColumns(s.Key, "s.pgfanout_%[2]d, t.%[1]s", ", "), s.formatRowEquality()), false)}
 	})
 }
@@ -126,7 +151,7 @@ func (m KeyedMerge) ListReplacementStatements() []string {
 	return m.formatScript(MergeOptions{}, func(s keyedStatements) []string {
 		return []string{
 			s.buildOwnRowDeletion(), s.confineLookups(s.getInsertPrefix() + " SELECT * FROM " + s.source + " WHERE " + s.formatPendingCondition("s")),
-			s.ConfineStatement("DELETE FROM "+s.keys+" k WHERE pg_catalog.num_nulls("+s.formatColumns(s.Key, "k.%[1]s", ", ")+") = 0", false),
+			s.confineLookups("DELETE FROM " + s.keys + " k WHERE " + s.isPending + " AND pg_catalog.num_nulls(" + s.formatColumns(s.Key, "k.%[1]s", ", ") + ") = 0"),
 		}
 	})
 }
