@@ -3,6 +3,7 @@ package copier
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -60,14 +61,30 @@ func (t *stagedTable) listMissingIndexes(ctx context.Context, conn *pgx.Conn) ([
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
+func (t *stagedTable) listKeyNames() (names []string) {
+	for _, index := range t.keyColumns {
+		names = append(names, pg.QuoteIdentifier(t.source.Columns[index].Name))
+	}
+	return names
+}
+
+func (t *stagedTable) listLookupColumns() []string {
+	if columns := target.ListLookupColumns(t.source, t.destination); len(columns) > 0 {
+		return columns
+	}
+	return t.listKeyNames()
+}
+
+// findKeyIndex sets table.hasKeyIndex. The subscriber's key can be narrower than the replica identity.
+func (l *loader) findKeyIndex(ctx context.Context, table *stagedTable) error {
+	keyNames := table.listKeyNames()
+	isUsable := !slices.ContainsFunc(table.listLookupColumns(), func(name string) bool { return !slices.Contains(keyNames, name) })
+	return l.Conn.QueryRow(ctx, "SELECT $1 AND pg_catalog.to_regclass($2) IS NOT NULL", isUsable, "pgfanout."+table.staging.Name+"_lookup").Scan(&table.hasKeyIndex)
+}
+
 // listLookupIndexes returns the statement that lets the changes of the Copy entry find their staged rows, if any can.
 func (t *stagedTable) listLookupIndexes() []string {
-	columns := target.ListLookupColumns(t.source, t.destination)
-	if len(columns) == 0 {
-		for _, index := range t.keyColumns {
-			columns = append(columns, pg.QuoteIdentifier(t.source.Columns[index].Name))
-		}
-	}
+	columns := t.listLookupColumns()
 	if len(columns) == 0 || t.model.Key != nil {
 		return nil
 	}

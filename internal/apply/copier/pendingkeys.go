@@ -98,7 +98,7 @@ func (l *loader) planPreinstallation(ctx context.Context, result *Result, table 
 			return nil, err
 		}
 	}
-	if err = l.findLookupIndex(ctx, table); err != nil {
+	if err = l.findKeyIndex(ctx, table); err != nil {
 		return nil, err
 	}
 	switch {
@@ -107,7 +107,7 @@ func (l *loader) planPreinstallation(ctx context.Context, result *Result, table 
 	case planned.isUnmapped && !planned.merge.HasUnmappedKey():
 		table.fullMergeReason = "its key needs a conversion"
 		return nil, nil
-	case table.keyColumns == nil || !table.hasIndex || !slices.Equal(slices.Sorted(slices.Values(table.keyColumns)), slices.Sorted(slices.Values(destination.Key))),
+	case table.keyColumns == nil || !table.hasKeyIndex || !slices.Equal(slices.Sorted(slices.Values(table.keyColumns)), slices.Sorted(slices.Values(destination.Key))),
 		!planned.isAdded && !planned.merge.IsKeyUnique(parseDefinition(table.plan)):
 		table.fullMergeReason = "it has no key that is unique on both servers"
 		return nil, nil

@@ -44,7 +44,7 @@ type stagedTable struct {
 	staging         *store.Staging
 	model, keyModel *target.Table // of the staging table, and of its key table if a refresh is due
 	indexStatements []string
-	hasIndex        bool // that of listLookupIndexes, as of findLookupIndex
+	hasKeyIndex     bool // an index of the staging table finds the rows of a key; see findKeyIndex
 	needsStatistics bool
 	restartCount    int // Restart.Count if this round has discarded its rows, and otherwise 0
 	// subscriberTable is destination also for an unmapped staging table, unless the subscriber's table cannot receive source so far.
@@ -426,12 +426,7 @@ func (l *loader) createKeyTable(ctx context.Context, table *stagedTable, snapsho
 	if table.keyModel, err = l.recreateKeyTable(ctx, table, table.staging.GetKeyTableName()); err != nil {
 		return err
 	}
-	return l.findLookupIndex(ctx, table)
-}
-
-// findLookupIndex sets table.hasIndex.
-func (l *loader) findLookupIndex(ctx context.Context, table *stagedTable) error {
-	return l.Conn.QueryRow(ctx, "SELECT pg_catalog.to_regclass($1) IS NOT NULL", "pgfanout."+table.staging.Name+"_lookup").Scan(&table.hasIndex)
+	return l.findKeyIndex(ctx, table)
 }
 
 // recreateKeyTable returns the model of an empty table for the keys of table. An earlier one can have the columns of another key.

@@ -190,7 +190,7 @@ func (t *tableTransfer) refreshRows(ctx context.Context, w *worker) error {
 			}
 			areKeysDeleted = true
 		}
-		if !table.hasIndex { // a scan would make every pass as long as the table, however few keys have changed
+		if !table.hasKeyIndex { // a scan would make every pass as long as the table, however few keys have changed
 			w.queueStatement("SET LOCAL enable_seqscan = on")
 			w.queueStatement("SET LOCAL enable_hashjoin = on")
 			w.queueStatement("SET LOCAL enable_sort = on")
