@@ -22,10 +22,15 @@ func (a *application) newRepairCommand() *cobra.Command {
 ones and insert the missing ones. A stopped subscription then continues, and loses no change.
 
 The rows are compared at the subscriber's position. A running applier waits meanwhile. A table whose
-correct rows cannot be computed, as with a pending schema change, stays unchanged, and the exit code is 1.`,
-		Example: "  pgfanout verify warehouse_1\n  pgfanout repair warehouse_1 --table public.orders",
+correct rows cannot be computed, as with a pending schema change, stays unchanged, and the exit code is 1.
+
+With --key or --conflict, only the selected rows are read, so the time does not depend on the size of the tables.`,
+		Example: "  pgfanout verify warehouse_1\n  pgfanout repair warehouse_1 --table public.orders\n  pgfanout repair warehouse_1 --table public.orders --key id=7\n  pgfanout repair warehouse_1 --conflict",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runOnSubscriber(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) (err error) {
+			if len(options.Keys) > 0 && (len(options.Tables) != 1 || options.SelectsConflict) {
+				return &exitError{code: exitUsage, cause: errors.New("--key needs exactly one --table, and excludes --conflict")}
+			}
 			options.Config = cfg
 			options.Subscription = subscription
 			options.Relays, err = relayset.New(cfg, relayset.Operator)
@@ -37,6 +42,8 @@ correct rows cannot be computed, as with a pending schema change, stays unchange
 		}),
 	}
 	command.Flags().StringArrayVar(&options.Tables, "table", nil, "repair only `SCHEMA.TABLE`; may be repeated")
+	command.Flags().StringArrayVar(&options.Keys, "key", nil, "repair only the row with `COLUMN=VALUE[,COLUMN=VALUE]`, or with a key as verify prints it; may be repeated")
+	command.Flags().BoolVar(&options.SelectsConflict, "conflict", false, "repair only the rows that the transaction changes at which the subscription is stopped")
 	command.Flags().IntVar(&options.MaxDifferences, "limit", 20, "the number of repaired rows to print for each table")
 	return command
 }
@@ -65,6 +72,9 @@ func repairRows(ctx context.Context, output console, options verify.Options) err
 	if len(skippedTables) > 0 {
 		err = fmt.Errorf("the tables %q are unchanged and may differ; run the command again once the causes above have ended, "+
 			"or copy them with `pgfanout resync %s --table TABLE`", skippedTables, options.Subscription.Name)
+	}
+	if options.SelectsConflict && repairedCount == 0 && err == nil && len(reasons) == 0 {
+		return errors.New("no row of that transaction differs; if the subscription stays stopped, another row or a constraint of the subscriber rejects it, so run the command without --conflict")
 	}
 	return errors.Join(err, newListError("some rows are not repaired", slices.Compact(reasons), "the other rows of those tables are repaired"))
 }

@@ -22,12 +22,10 @@ import (
 )
 
 const (
-	// maxBacklogSize limits the memory for the rows that a backlog changes.
-	maxBacklogSize = 1 << 30
-	// maxRetainedValueSize limits the memory for their values, which only the earliest changes keep.
-	maxRetainedValueSize = 64 << 20
-	changedRowOverhead   = 100
-	valueOverhead        = 32
+	// maxBacklogSize limits the memory for the rows that a backlog changes first, and for sorting the keys of the others (spill.go).
+	maxBacklogSize     = 64 << 20
+	changedRowOverhead = 100
+	valueOverhead      = 32
 
 	writeActions = schema.ActionInsert | schema.ActionUpdate
 )
@@ -85,6 +83,10 @@ type tableBacklog struct {
 	selectedKeys map[string]bool // nil selects all
 	// storedOmissions are those of earlier repairs.
 	storedOmissions store.Omissions
+	// sorter has the keys that rows lacks, after spillPrefix.
+	sorter         *tupleSorter
+	spillPrefix    string
+	hasSpilledRows bool
 }
 
 // backlog is the set of commits that the publisher's snapshot has and the subscriber lacks.
@@ -99,22 +101,36 @@ type backlog struct {
 	// commitEndLSNs has, by prepare LSN, the end of each COMMIT PREPARED after positionLSN.
 	commitEndLSNs     map[pg.LSN]pg.LSN
 	size, unkeyedSize int
+	sorter            *tupleSorter
+	// stopLSN is 0 without Options.SelectsConflict. stopHeader is that of its entry, unless that precedes the position.
+	stopLSN    pg.LSN
+	stopHeader entry.Header
+	// collectKey, unless nil, receives the keys in place of the tables' rows.
+	collectKey func(*tableBacklog, string) error
+	// isInConflict has the tables that the transaction at stopLSN changes, also the skipped ones.
+	isInConflict map[schema.TableName]bool
 }
 
-// readChanges fills the tables. It reads the log twice, because a Prepare entry precedes its verdict.
-func (b *backlog) readChanges(ctx context.Context) error {
-	if err := b.readVerdicts(ctx); err != nil {
+func (o *Options) getMaxBacklogSize() int { return cmp.Or(o.maxBacklogSize, maxBacklogSize) }
+
+// readBacklog fills the tables. It reads the log twice, because a Prepare entry precedes its verdict.
+func (b *backlog) readBacklog(ctx context.Context) error {
+	err := b.readVerdicts(ctx)
+	if err == nil && b.selectsKeys() {
+		err = b.selectKeys(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	visit := func(reader *logreader.Reader, message entry.Message) error {
-		if !b.includesEntry(&reader.Header) {
-			return nil
-		}
-		if err := b.addMessage(reader, message); err != nil || b.unkeyedSize < maxBatchSize {
-			return err
-		}
-		return b.computeKeys(ctx)
+	if err = cmp.Or(b.readChanges(ctx), b.sorter.finish()); err != nil {
+		return fmt.Errorf("read the subscriber's pending changes: %w", err)
 	}
+	return nil
+}
+
+// readChanges follows readVerdicts.
+func (b *backlog) readChanges(ctx context.Context) error {
+	visit := b.newVisitor(ctx, b.includesEntry)
 	earlierLSNs := slices.DeleteFunc(slices.Sorted(maps.Keys(b.commitEndLSNs)), func(lsn pg.LSN) bool { return lsn >= b.positionLSN })
 	if err := b.Relays.ReadPrepares(ctx, b.Subscription, b.positionLSN, earlierLSNs, visit); err != nil {
 		return err
@@ -129,6 +145,9 @@ func (b *backlog) readChanges(ctx context.Context) error {
 func (b *backlog) readVerdicts(ctx context.Context) error {
 	b.commitEndLSNs = map[pg.LSN]pg.LSN{}
 	return b.findDDL(ctx, relayset.LogRange{StartLSN: b.positionLSN, EndLSN: b.endLSN}, b.skipTable, func(header *entry.Header) {
+		if header.LSN == b.stopLSN && header.Kind != entry.Heartbeat {
+			b.stopHeader = *header
+		}
 		_, isPrepared := b.state.Prepared[header.PrepareLSN]
 		b.hasPendingEntry = b.hasPendingEntry || header.Kind == entry.Commit || header.Kind == entry.Prepare || header.IsVerdict() && isPrepared
 		if header.Kind == entry.CommitPrepared && header.PrepareLSN != 0 {
@@ -157,6 +176,9 @@ func (b *backlog) addMessage(reader *logreader.Reader, message entry.Message) er
 	switch message.GetKind() {
 	case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
 		row, source, err := reader.ParseRow(message)
+		if err == nil && b.collectKey != nil {
+			b.isInConflict[source.Name] = true
+		}
 		if err != nil || b.tables[source.Name] == nil {
 			return err
 		}
@@ -237,57 +259,81 @@ func (t *tableBacklog) replaceKey(values, keyValues []*string) []*string {
 func (b *backlog) computeKeys(ctx context.Context) error {
 	b.unkeyedSize = 0
 	for _, table := range b.tables {
-		if len(table.unkeyed) == 0 {
-			continue
-		}
-		rows := make([][]*string, len(table.unkeyed))
+		keys := make([]string, len(table.unkeyed))
+		var rows [][]*string // that need the publisher
+		var indexes []int    // of rows in table.unkeyed
 		for index, tuple := range table.unkeyed {
-			rows[index] = tuple.values
+			keys[index] = table.formatPlainKey(tuple.values)
+			if keys[index] == "" || tuple.restoration != nil && tuple.restoration.isExact && table.isSelected(keys[index]) {
+				rows, indexes = append(rows, tuple.values), append(indexes, index)
+			}
 		}
 		err := table.publisherSide.hashValues(ctx, rows, func(hashed row) {
-			if restored := table.unkeyed[0].restoration; restored != nil {
+			if restored := table.unkeyed[indexes[0]].restoration; restored != nil {
 				restored.content = hashed.content
 			}
-			b.addTuple(table, hashed.key, table.unkeyed[0])
-			table.unkeyed = table.unkeyed[1:]
+			keys[indexes[0]], indexes = hashed.key, indexes[1:]
 		})
+		for index := 0; err == nil && index < len(keys); index++ {
+			err = b.addTuple(table, keys[index], table.unkeyed[index])
+		}
 		if err != nil {
 			return err
 		}
 		table.unkeyed = nil
 	}
-	if b.size > maxBacklogSize {
-		return fmt.Errorf("the keys of the subscriber's pending changes exceed %d MiB; select fewer tables with --table", maxBacklogSize>>20)
-	}
 	return nil
 }
 
-func (b *backlog) addTuple(table *tableBacklog, key string, tuple loggedTuple) {
-	if table.selectedKeys != nil && !table.selectedKeys[key] {
-		return
+func (t *tableBacklog) isSelected(key string) bool {
+	return t.selectedKeys == nil || t.selectedKeys[key]
+}
+
+func (b *backlog) addTuple(table *tableBacklog, key string, tuple loggedTuple) error {
+	if b.collectKey != nil {
+		return b.collectKey(table, key)
+	}
+	if !table.isSelected(key) {
+		return nil
 	}
 	changed, isKnown := table.rows[key]
+	// findMismatches needs the restoration of a row that an earlier repair has left absent. Only the first change of a key has such an omission.
+	hasRoom := b.size < b.getMaxBacklogSize() || table.selectedKeys != nil || table.publisherSide.hasKey() && table.hasStoredOmission(tuple.restoration)
+	if !isKnown && !hasRoom {
+		table.hasSpilledRows = true
+		return table.sorter.addTuple(table.spillPrefix+key, tuple)
+	}
 	if !isKnown {
 		b.size += len(key) + changedRowOverhead
 	}
 	// Equal rows without a key are interchangeable, so any removal supplies the values.
 	isFirst := !isKnown || !table.publisherSide.hasKey() && changed.restoration == nil
-	if isFirst && tuple.restoration != nil && (b.size < maxRetainedValueSize || table.selectedKeys != nil ||
-		tuple.restoration.omission != nil && tuple.restoration.update == nil) {
+	if isFirst && tuple.restoration != nil && hasRoom {
 		changed.restoration = tuple.restoration
 		b.size += changedRowOverhead + estimateSize(tuple.values)
 	}
-	if !isKnown {
-		changed.lastingIndexes = slices.Clone(tuple.lastingIndexes)
-	} else if tuple.count < 0 {
-		changed.lastingIndexes = slices.DeleteFunc(changed.lastingIndexes, func(index int) bool { return !slices.Contains(tuple.lastingIndexes, index) })
-	}
-	changed.netCount += tuple.count
-	changed.requiredCount = max(changed.requiredCount, -changed.netCount)
-	if changed.requiredCount+changed.netCount > 1 { // an unpublished change has removed the first row of the key
-		changed.lastingIndexes = nil
-	}
+	changed.addTuple(tuple, isKnown)
 	table.rows[key] = changed
+	return nil
+}
+
+// hasStoredOmission reports whether an earlier repair has told the applier to omit the change of first, which may be nil.
+func (t *tableBacklog) hasStoredOmission(first *restoration) bool {
+	return first != nil && first.omission != nil && t.storedOmissions[first.digest].XID == first.omission.XID
+}
+
+// addTuple takes the next tuple of the row's key. isKnown reports that there was an earlier one.
+func (r *changedRow) addTuple(tuple loggedTuple, isKnown bool) {
+	if !isKnown {
+		r.lastingIndexes = slices.Clone(tuple.lastingIndexes)
+	} else if tuple.count < 0 {
+		r.lastingIndexes = slices.DeleteFunc(r.lastingIndexes, func(index int) bool { return !slices.Contains(tuple.lastingIndexes, index) })
+	}
+	r.netCount += tuple.count
+	r.requiredCount = max(r.requiredCount, -r.netCount)
+	if r.requiredCount+r.netCount > 1 { // an unpublished change has removed the first row of the key
+		r.lastingIndexes = nil
+	}
 }
 
 func estimateSize(values []*string) (size int) {

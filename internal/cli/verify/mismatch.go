@@ -39,8 +39,10 @@ func (m *mismatch) isSatisfiedBy(current, actual version) bool {
 // the position are known only with REPLICA IDENTITY FULL. Otherwise only its existence and the values that
 // the backlog does not overwrite are compared.
 func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) error) error {
-	t.result.IsBehind = len(t.rows) > 0
-	var printed, unchecked []mismatch
+	t.result.IsBehind = len(t.rows) > 0 || t.hasSpilledRows
+	var printed []mismatch
+	var unchecked mismatchQueue
+	defer unchecked.close()
 	addMismatch := func(found mismatch) error {
 		if len(printed) < t.MaxDifferences {
 			printed = append(printed, found)
@@ -49,21 +51,19 @@ func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) 
 		}
 		return visit(found)
 	}
-	compareRows := func(key string, current, actual version) error {
-		changed, isChanged := t.rows[key]
-		delete(t.rows, key)
+	compareRows := func(key string, current, actual version, changed changedRow, isChanged bool) error {
 		found := mismatch{key: key, expectedCount: current.count - changed.netCount, actualCount: actual.count, isChanged: isChanged, changedRow: changed}
 		// An unpublished change may lie between the pending ones and the publisher's row.
 		if isChanged && !t.target.IsFullyPublished && (t.publisherSide.hasKey() || found.expectedCount < changed.requiredCount) {
 			found.expectedCount = changed.requiredCount
 		}
-		if first := changed.restoration; first != nil && first.omission != nil && t.storedOmissions[first.digest].XID == first.omission.XID {
+		if t.hasStoredOmission(changed.restoration) {
 			found.expectedCount = 0
 		}
 		found.isKept = actual.hasKeptRows(found.expectedCount)
 		if found.isSatisfiedBy(current, actual) {
 			if len(changed.lastingIndexes) > 0 {
-				unchecked = append(unchecked, found)
+				return unchecked.add(found)
 			}
 			return nil
 		}
@@ -78,18 +78,32 @@ func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) 
 		}
 		return addMismatch(found)
 	}
-	if err := t.mergeRows(ctx, compareRows); err != nil {
-		return err
+	compareAbsent := func(key string, changed changedRow) error {
+		return compareRows(key, version{}, version{}, changed, true)
+	}
+	err := t.mergeSelectedRows(ctx, func(key string, current, actual version) error {
+		if err := t.visitSpilledRows(key, compareAbsent); err != nil {
+			return err
+		}
+		changed, isChanged, err := t.takeChangedRow(key)
+		if err != nil {
+			return err
+		}
+		return compareRows(key, current, actual, changed, isChanged)
+	})
+	if err == nil {
+		err = t.visitSpilledRows("", compareAbsent)
 	}
 	for _, key := range slices.Sorted(maps.Keys(t.rows)) {
-		if err := compareRows(key, version{}, version{}); err != nil {
-			return err
+		if err == nil {
+			err = compareAbsent(key, t.rows[key])
 		}
 	}
-	for batch := range slices.Chunk(unchecked, repairBatchKeyCount) {
-		if err := t.compareLastingValues(ctx, batch, addMismatch); err != nil {
-			return err
-		}
+	if err == nil {
+		err = unchecked.forEachBatch(func(batch []mismatch) error { return t.compareLastingValues(ctx, batch, addMismatch) })
+	}
+	if err != nil {
+		return err
 	}
 	return t.addMismatches(ctx, printed)
 }

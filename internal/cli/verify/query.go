@@ -261,9 +261,9 @@ func (s *side) buildQuery(xmin, text, source string) string {
 	return fmt.Sprintf("SELECT %s, substr(%s, 1, 8), %s, %s FROM %s", s.buildKey(), s.buildHash(), xmin, text, source)
 }
 
-func (s *side) buildScan() string {
+func (s *side) buildScan(source string) string {
 	text := "CASE WHEN " + s.keptCondition + " THEN '" + keptText + "' ELSE '' END"
-	return "SELECT * FROM (" + s.buildQuery("xmin", text, s.source) + ") AS scanned (key) ORDER BY key"
+	return "SELECT * FROM (" + s.buildQuery("xmin", text, source) + ") AS scanned (key) ORDER BY key"
 }
 
 // buildLookup returns the text after FROM that selects at least the rows that have one of the keys. It

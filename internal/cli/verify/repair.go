@@ -52,7 +52,7 @@ func (b *backlog) repairTables(ctx context.Context) error {
 				if err := r.repairRows(ctx); err != nil {
 					return err
 				}
-				if len(b.Tables) > 0 { // verify --table reports those rows
+				if len(b.Tables) > 0 && !b.SelectsConflict { // verify --table reports those rows
 					table.markUnpublishedUndecided()
 				}
 				return b.storeID.AddOmissions(ctx, b.subscriber, r.omissions)
@@ -119,7 +119,7 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 	runBatches(different, r.updateRows)
 	runBatches(missing, r.insertRows)
 	runBatches(slices.Concat(surplus, different, missing), r.checkRows)
-	if err != nil {
+	if err != nil || r.selectsKeys() { // the table may still lack rows that a local TRUNCATE has removed
 		return err
 	}
 	return r.storeID.AcceptTable(ctx, r.subscriber, r.table.Name)

@@ -50,7 +50,7 @@ func (c *comparison) rescanRows(ctx context.Context, candidates, remaining *keyF
 
 // spoolVersions adds the current version of each candidate to output.
 func (s *side) spoolVersions(ctx context.Context, candidates, output *keyFile) error {
-	scan := s.openScan(ctx)
+	scan := s.openScan(ctx, s.source)
 	defer scan.close()
 	return candidates.forEachKey(func(key string) error {
 		for scan.current.count > 0 && scan.current.key < key {

@@ -65,10 +65,10 @@ func (c *cursor) takeRows(key string) (sum version) {
 }
 
 // openScan returns with the first row, after the sort.
-func (s *side) openScan(ctx context.Context) *cursor {
+func (s *side) openScan(ctx context.Context, source string) *cursor {
 	scan := &cursor{}
 	scan.next, scan.close = iter.Pull(func(yield func(row) bool) {
-		scan.err = s.runQuery(ctx, s.buildScan(), func(values [][]byte) error {
+		scan.err = s.runQuery(ctx, s.buildScan(source), func(values [][]byte) error {
 			if !yield(parseRow(values)) {
 				return context.Canceled
 			}
@@ -79,16 +79,16 @@ func (s *side) openScan(ctx context.Context) *cursor {
 	return scan
 }
 
-// mergeRows visits each key of either table.
-func (c *comparison) mergeRows(ctx context.Context, visit func(key string, expected, actual version) error) error {
+// mergeRows visits each key of either source, which is a side.source or the result of side.buildLookup.
+func (c *comparison) mergeRows(ctx context.Context, publisherSource, subscriberSource string, visit func(key string, expected, actual version) error) error {
 	// Starting both scans at once keeps the snapshots close together, and thus the candidates few.
 	var right *cursor
 	started := make(chan struct{})
 	go func() {
 		defer close(started)
-		right = c.subscriberSide.openScan(ctx)
+		right = c.subscriberSide.openScan(ctx, subscriberSource)
 	}()
-	left := c.publisherSide.openScan(ctx)
+	left := c.publisherSide.openScan(ctx, publisherSource)
 	<-started
 	defer left.close()
 	defer right.close()

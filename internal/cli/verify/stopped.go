@@ -148,7 +148,13 @@ func runAtPosition(ctx context.Context, options Options, subscriber *pgx.Conn, s
 		return nil, err
 	}
 	defer sqlconn.Close(exporter)
-	b := &backlog{session: s, state: state, positionLSN: state.Position.LSN, tables: map[schema.TableName]*tableBacklog{}}
+	b := &backlog{session: s, state: state, positionLSN: state.Position.LSN, tables: map[schema.TableName]*tableBacklog{}, sorter: &tupleSorter{maxSize: s.getMaxBacklogSize() / 2}}
+	defer b.sorter.close()
+	if s.SelectsConflict {
+		if err := b.readStopLSN(ctx); err != nil {
+			return nil, err
+		}
+	}
 	outcome := &Outcome{LSN: b.positionLSN, Results: b.addTables(ctx)}
 	if err := b.loadOmissions(ctx); err != nil {
 		return nil, err
@@ -162,9 +168,10 @@ func runAtPosition(ctx context.Context, options Options, subscriber *pgx.Conn, s
 	if b.endLSN, _, err = s.waitForRelay(ctx); err != nil {
 		return nil, s.classifyError(err)
 	}
-	if err := b.readChanges(ctx); err != nil {
-		return nil, fmt.Errorf("read the subscriber's pending changes: %w", err)
+	if err := b.readBacklog(ctx); err != nil {
+		return nil, err
 	}
+	outcome.Results = b.selectResults(outcome.Results)
 	outcome.isBehind = len(s.Tables) == 0 && (b.hasPendingEntry || len(state.ListUnprepared())+len(state.CopyTables) > 0)
 	return outcome, s.classifyError(operation(b, ctx))
 }
@@ -179,7 +186,7 @@ func (b *backlog) addTables(ctx context.Context) (results []*Result) {
 		target := &b.targets[index]
 		result := b.newResult(target)
 		results = append(results, result)
-		table := &tableBacklog{comparison: &comparison{result: result}, rows: map[string]changedRow{}}
+		table := &tableBacklog{comparison: &comparison{result: result}, rows: map[string]changedRow{}, sorter: b.sorter, spillPrefix: getTablePrefix(index)}
 		b.tables[target.Table.Name] = table
 		if created, err := b.newComparison(ctx, target, result); err != nil {
 			b.skipTable(target.Table.Name, b.publisher.DecodeText(err.Error()))

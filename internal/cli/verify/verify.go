@@ -18,7 +18,7 @@
 //
 // A stopped subscriber cannot catch up, so it is compared with one snapshot of the publisher minus the
 // commits that the subscriber lacks, which come from the change log (stopped.go, backlog.go). repair.go
-// corrects what that comparison finds. Only row changes can be subtracted, so a table with any other pending
+// corrects what that comparison finds, in all rows or in selected ones (selection.go). Only row changes can be subtracted, so a table with any other pending
 // change is skipped (ddl.go).
 package verify
 
@@ -102,6 +102,10 @@ type Options struct {
 	// Tables selects tables by the names that a user typed; empty selects all.
 	Tables         []string
 	MaxDifferences int
+	// Keys selects rows of the one element of Tables for Repair. Each has the form a=1,b=2 in CSV, or that of Difference.Key.
+	Keys []string
+	// SelectsConflict selects for Repair the rows that the transaction changes at which the subscription is stopped.
+	SelectsConflict bool
 	// ReportsKeptRows ignores what the subscriber has recorded about rows that it keeps, and its other writers.
 	ReportsKeptRows bool
 	// ComparesParents adds a Result for each parent with misattached partitions, and those of visitUnloggedPartitions. It requires the subscription's store.
@@ -113,7 +117,8 @@ type Options struct {
 	// PinPublisher, unless nil, receives each connection to the publisher from which rows are read. It refuses a former primary.
 	PinPublisher func(context.Context, *pgx.Conn) error
 
-	isStrict bool // a row also differs if an unpublished change explains that
+	maxBacklogSize int  // replaces the constant unless it is 0
+	isStrict       bool // a row also differs if an unpublished change explains that
 }
 
 type session struct {
@@ -297,7 +302,7 @@ func (s *session) compareTable(ctx context.Context, target *publication.Target, 
 		return err
 	}
 	defer candidates.close()
-	err = c.mergeRows(ctx, func(key string, expected, actual version) error {
+	err = c.mergeRows(ctx, c.publisherSide.source, c.subscriberSide.source, func(key string, expected, actual version) error {
 		if expected.content == actual.content || c.acceptUnpublished(expected.count, actual.count) {
 			return nil
 		}

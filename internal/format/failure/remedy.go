@@ -106,6 +106,7 @@ func (e *Error) ListCommands(subscription string) []string {
 		}
 		return []string{
 			"pgfanout dump --lsn " + e.LSN.String() + "  # shows the transaction; repair the row and the applier resumes",
+			"pgfanout repair " + subscription + " --conflict  # or correct the rows of that transaction, without a scan",
 			"pgfanout repair " + subscription + "  # or correct all rows that differ",
 			"pgfanout skip " + subscription + " --lsn " + e.LSN.String() + "  # or discard the whole transaction",
 		}
