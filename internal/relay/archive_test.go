@@ -75,6 +75,11 @@ func (f *archiveFixture) setRelayKey(name string, value any) {
 	requireNoError(f.t, f.WriteConfig())
 }
 
+// trustArchive confirms all of the publisher's present WAL.
+func (f *archiveFixture) trustArchive() {
+	f.setRelayKey("trusted_archive_lsn", f.Publisher.MustQueryText(f.t, "pg_current_wal_lsn()"))
+}
+
 func removeWAL(t *testing.T, database topology.Database) (lastName string) {
 	t.Helper()
 	name, err := database.Server.RemoveWAL(t.Context())
@@ -87,6 +92,15 @@ func writeSegment(t *testing.T, database topology.Database, payload string) stri
 	t.Helper()
 	database.MustExec(t, "INSERT INTO item (payload) VALUES ($1)", payload)
 	return database.MustQueryText(t, "pg_walfile_name(pg_switch_wal())")
+}
+
+// fillSegment commits one row, fills the segment without a switch record and returns its name.
+func fillSegment(t *testing.T, database topology.Database) string {
+	t.Helper()
+	database.MustExec(t, "INSERT INTO item DEFAULT VALUES")
+	name := database.MustQueryText(t, "pg_walfile_name(pg_current_wal_insert_lsn())")
+	database.MustExec(t, "SELECT pg_logical_emit_message(true, 'test', repeat('x', $1))", testSegmentSize)
+	return name
 }
 
 // requireStall waits for the cause in the output of status, and checks that nothing has been lost or delivered from a clone.
@@ -197,6 +211,7 @@ func TestSegmentsOfCloneDeliverNoRow(t *testing.T) {
 		expectedCause string
 	}{
 		"restart":             {expectedCause: "cannot be distinguished from a clone's"},
+		"no start":            {firstIndex: 2, expectedCause: "has ended a segment early"},
 		"other end":           {isLonger: true, expectedCause: "so that is another server's"},
 		"timestamp":           {tracksCommits: true, expectedCause: "is a clone's: it commits transaction"},
 		"timestamp, no start": {tracksCommits: true, firstIndex: 2, expectedCause: "is a clone's: it commits transaction"},
@@ -234,6 +249,9 @@ func TestSegmentsOfCloneDeliverNoRow(t *testing.T) {
 			f.startRelays()
 			f.requireStall(test.expectedCause)
 			exchangeSegments()
+			if !test.tracksCommits { // the publisher's own segments end early too
+				f.trustArchive()
+			}
 			f.requireRecovery()
 		})
 	}
@@ -270,12 +288,34 @@ func TestArchiveAcrossRestartAndPromotion(t *testing.T) {
 	}
 }
 
+// Each segment ends with a switch record, as under archive_timeout.
+func TestSwitchedSegmentsNeedTimestampsOrConfirmation(t *testing.T) {
+	t.Parallel()
+	for name, tracksCommits := range map[string]bool{"timestamps": true, "confirmation": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startArchiveFixture(t, 0, tracksCommits, 1)
+			f.killRelays()
+			for range 3 {
+				writeSegment(t, f.Publisher, "genuine")
+			}
+			f.Publisher.MustExec(t, "SELECT pg_logical_emit_message(false, 'test', ''), pg_switch_wal()") // a segment without a commit
+			removeWAL(t, f.Publisher)
+			f.startRelays()
+			if !tracksCommits {
+				f.setRelayKey("trusted_archive_lsn", trustedLSNPattern.FindStringSubmatch(f.requireStall("has ended a segment early"))[1])
+			}
+			f.requireRecovery()
+		})
+	}
+}
+
 // The archive continues the relay's data without a restart, and only the publisher's start time shows that it may be obsolete.
 func TestArchiveOfRestartedPublisherNeedsEvidence(t *testing.T) {
 	t.Parallel()
 	f := startArchiveFixture(t, 0, false, 1)
 	f.killRelays()
-	writeSegment(t, f.Publisher, "genuine")
+	fillSegment(t, f.Publisher)
 	removeWAL(t, f.Publisher)
 	f.Publisher.MustExec(t, "SELECT pg_create_physical_replication_slot('retained', true)")
 	requireNoError(t, f.Publisher.Server.Restart(t.Context()))
@@ -294,6 +334,7 @@ func TestSegmentThatChangesAfterItsScanIsRefused(t *testing.T) {
 	}
 	removeWAL(t, f.Publisher)
 	f.setRelayKey("restore_command", fmt.Sprintf("%s && if [ %%f = %s ]; then printf $$ | dd of=%%p bs=1 seek=900000 conv=notrunc; fi", f.archive.GetRestoreCommand(), name))
+	f.trustArchive()
 	f.startRelays()
 	f.requireStall("archived segment " + name + " has changed since it was verified")
 }
@@ -305,7 +346,7 @@ func TestPublisherRemovesMoreWALWhileRelayRestores(t *testing.T) {
 	f.killRelays()
 	var name string
 	for range 8 {
-		name = writeSegment(t, f.Publisher, "genuine")
+		name = fillSegment(t, f.Publisher)
 	}
 	removeWAL(t, f.Publisher)
 	directory := t.TempDir()
@@ -331,10 +372,10 @@ func TestPublisherRemovesMoreWALWhileRelayRestores(t *testing.T) {
 	}
 
 	for range 8 {
-		writeSegment(t, f.Publisher, "genuine")
+		fillSegment(t, f.Publisher)
 	}
 	previousName := name
-	name = writeSegment(t, f.Publisher, "genuine")
+	name = fillSegment(t, f.Publisher)
 	removeWAL(t, f.Publisher)
 	requireNoError(t, errors.Join(os.Remove(directory+"/scanned"), os.Remove(directory+"/pid")))
 	f.setRelayKey("restore_command", strings.Replace(f.Relays[0].Keys["restore_command"].(string), previousName, name, 1))

@@ -34,7 +34,7 @@ func (a Archive) GetRestoreCommand() string { return "cp " + a.GetPath("%f") + "
 func (a Archive) GetPath(name string) string { return filepath.Join(a.Directory, name) }
 
 // RemoveWAL makes a primary archive all of its present WAL, if it archives, and then remove that WAL. It drops the physical slots.
-// It returns the name of the last such segment.
+// It returns the name of the last such segment. It fills that segment as a busy server does, without a switch record.
 func (s *Server) RemoveWAL(ctx context.Context) (name string, err error) {
 	conn, err := s.Connect(ctx, "postgres")
 	if err != nil {
@@ -44,8 +44,11 @@ func (s *Server) RemoveWAL(ctx context.Context) (name string, err error) {
 	if err := conn.QueryRow(ctx, "SELECT pg_walfile_name(pg_logical_emit_message(false, 'testbed', ''))").Scan(&name); err != nil {
 		return "", err
 	}
+	const fillSQL = `SELECT pg_logical_emit_message(true, 'testbed', repeat('x', bytes_per_wal_segment - file_offset))
+		FROM pg_control_init(), pg_walfile_name_offset(pg_current_wal_insert_lsn())`
+	_, err = conn.Exec(ctx, fillSQL)
 	for isPresent := true; isPresent && err == nil; {
-		_, err = conn.Exec(ctx, "SELECT pg_switch_wal(); SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT active; CHECKPOINT")
+		_, err = conn.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT active; CHECKPOINT")
 		if err == nil {
 			err = conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_ls_waldir() WHERE name = $1)", name).Scan(&isPresent)
 		}

@@ -31,7 +31,7 @@ func (c *checker) checkArchive(ctx context.Context, conn *pgx.Conn) error {
 		c.addFinding(SeverityWarning, "a relay has a restore_command, but archive_mode is off", "set archive_mode and archive_command, unless another program archives the WAL")
 	}
 	if !tracksCommits {
-		c.addFinding(SeverityWarning, "track_commit_timestamp is off, so a relay cannot prove that archived WAL is not a clone's, and needs trusted_archive_lsn after a restart or a failover",
+		c.addFinding(SeverityWarning, "track_commit_timestamp is off, so a relay cannot prove that archived WAL is not a clone's, and needs trusted_archive_lsn after an outage that includes a restart, a failover, a base backup or archive_timeout",
 			"ALTER SYSTEM SET track_commit_timestamp = on; -- on each host, then restart it")
 	}
 	return nil

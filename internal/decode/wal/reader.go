@@ -204,7 +204,7 @@ func (r *Reader) finishRecord(record *Record, lsn pg.LSN, data []byte, inputLeng
 		return record.newMalformedError("header")
 	}
 	alignment := pg.LSN(8)
-	if record.ResourceManager == ManagerXLOG && record.GetOpcode() == opcodeSwitch {
+	if record.IsSwitch() {
 		alignment = pg.LSN(r.cluster.SegmentSize)
 	}
 	record.EndLSN = (r.inputLSN + pg.LSN(inputLength) + alignment - 1) &^ (alignment - 1)

@@ -35,6 +35,11 @@ func (r *Record) ParseRestart() (restartTime time.Time, isRestart bool) {
 // checkpointTailSize is the size of CheckPoint from its field time, which three XIDs and padding follow.
 const checkpointTailSize = 24
 
+// IsSwitch reports whether the record ends its segment early, as pg_switch_wal, archive_timeout and a base backup do.
+func (r *Record) IsSwitch() bool {
+	return r.ResourceManager == ManagerXLOG && r.GetOpcode() == opcodeSwitch
+}
+
 // IsLocalCommit reports whether the record commits a transaction without a replication origin. Only then is its time
 // that of pg_xact_commit_timestamp.
 func (r *Record) IsLocalCommit() bool {

@@ -5,8 +5,8 @@
 // position, and the chain is released up to the later of these positions:
 //
 //   - A commit whose time equals the publisher's pg_xact_commit_timestamp. Any other time stops the scan.
-//   - The start of the publisher's own WAL, if that continues the chain and no server has restarted since the
-//     last such commit. A clone's history starts with a restart. trusted_archive_lsn accepts restarts.
+//   - The start of the publisher's own WAL, if that continues the chain and no branchPoint follows the last
+//     such commit. trusted_archive_lsn accepts branch points.
 //
 // Every failure is repeated, because an exit code does not distinguish a gap from an outage of the archive.
 // journal/decisions/wal-archive.md has the limits of this evidence.

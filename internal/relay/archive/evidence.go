@@ -21,10 +21,14 @@ type commit struct {
 	endLSN pg.LSN
 }
 
-// restart is a position after which a clone can have written other WAL than the publisher.
-type restart struct {
-	lsn  pg.LSN
-	time time.Time
+// branchPoint is a position at which a valid chain of records can change between the publisher's WAL and a clone's.
+type branchPoint struct {
+	lsn   pg.LSN
+	cause string
+}
+
+func newRestartPoint(lsn pg.LSN, restartTime time.Time) branchPoint {
+	return branchPoint{lsn: lsn, cause: fmt.Sprintf("a server has stopped, started or been promoted (last at %s)", formatTime(restartTime))}
 }
 
 // evidence decides which part of a valid chain of records is the publisher's. It has no I/O.
@@ -34,8 +38,13 @@ type evidence struct {
 	verifiedLSN pg.LSN
 	// lastCommit is the last commit that has not been compared with the publisher's timestamp, or zero.
 	lastCommit commit
-	// restarts holds, in ascending order, those after verifiedLSN.
-	restarts []restart
+	// lastRestart is the last restart of a server, or zero.
+	lastRestart branchPoint
+	// lastSwitchLSN is the last switch record, or 0. Only its LSN ties the next segment to its own, and
+	// two servers that run the same periodic job under archive_timeout have equal ones.
+	lastSwitchLSN pg.LSN
+	// unprovenLSN is the end of the last commit for which the publisher has no timestamp, or 0.
+	unprovenLSN pg.LSN
 }
 
 func (e *evidence) addRecords(records []wal.Record) error {
@@ -44,8 +53,10 @@ func (e *evidence) addRecords(records []wal.Record) error {
 		record := &records[index]
 		if record.IsLocalCommit() {
 			last = record
+		} else if record.IsSwitch() {
+			e.lastSwitchLSN = record.LSN
 		} else if restartTime, isRestart := record.ParseRestart(); isRestart {
-			e.restarts = append(e.restarts, restart{lsn: record.LSN, time: restartTime})
+			e.lastRestart = newRestartPoint(record.LSN, restartTime)
 		}
 	}
 	if last == nil {
@@ -65,24 +76,25 @@ func (e *evidence) compareCommit(known commitTimestamp) error {
 	switch {
 	case known.time != nil && pg.NewTimestamp(*known.time) == archived.time:
 		e.verifiedLSN = archived.endLSN
-		for len(e.restarts) > 0 && e.restarts[0].lsn < archived.endLSN {
-			e.restarts = e.restarts[1:]
-		}
 	case known.time != nil:
 		return fmt.Errorf("it commits transaction %d at %s, but the publisher committed that at %s", archived.xid, formatTime(archived.time.ToTime()), formatTime(*known.time))
 	case known.oldestXID != 0 && !archived.xid.Precedes(known.oldestXID):
 		return fmt.Errorf("it commits transaction %d, which the publisher has not committed", archived.xid)
+	default:
+		e.unprovenLSN = archived.endLSN
 	}
 	return nil
 }
 
-// finishChain is called when the publisher's own WAL at lsn has continued the chain. The restarts up to trustedLSN are the publisher's.
+// finishChain is called when the publisher's own WAL at lsn has continued the chain. The WAL up to trustedLSN is the publisher's.
 func (e *evidence) finishChain(lsn, trustedLSN pg.LSN) error {
-	if count := len(e.restarts); count > 0 && e.restarts[count-1].lsn > trustedLSN {
-		last := e.restarts[count-1]
-		return fmt.Errorf("the archive cannot be distinguished from a clone's, because a server has stopped, started or been promoted (last at %s), "+
-			"and the publisher has no commit timestamp for the following WAL; if no clone of the publisher has written to the archive, "+
-			"add trusted_archive_lsn = %q to the relay's table", formatTime(last.time), last.lsn)
+	last := e.lastRestart
+	if e.unprovenLSN > e.verifiedLSN && e.lastSwitchLSN > last.lsn {
+		last = branchPoint{lsn: e.lastSwitchLSN, cause: "archive_timeout, a base backup or pg_switch_wal has ended a segment early"}
+	}
+	if last.lsn >= e.verifiedLSN && last.lsn > trustedLSN {
+		return fmt.Errorf("the archive cannot be distinguished from a clone's, because %s, and the publisher has no commit timestamp for that WAL; "+
+			"if no clone of the publisher has written to the archive, add trusted_archive_lsn = %q to the relay's table", last.cause, last.lsn)
 	}
 	e.verifiedLSN = lsn
 	return nil

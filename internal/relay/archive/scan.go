@@ -55,7 +55,7 @@ func newScan(options Options, request Request) (*scan, error) {
 	}
 	// If the publisher was restored to an earlier state, the archive continues the relay's data without any record of a restart.
 	if !request.IsFollowing {
-		s.restarts = []restart{{lsn: request.StartLSN, time: status.StartTime.ToTime()}}
+		s.lastRestart = newRestartPoint(request.StartLSN, status.StartTime.ToTime())
 	}
 	var err error
 	s.reader, err = wal.NewReader(getCluster(status), wal.Cursor{LSN: request.StartLSN})
