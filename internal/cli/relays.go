@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 
@@ -18,6 +19,15 @@ func newCollector(cfg *config.Config, names []string) (*status.Collector, error)
 	}
 	relays, err := relayset.New(cfg, selectIdentity(cfg, names))
 	return &status.Collector{Config: cfg, Relays: relays, Names: names}, err
+}
+
+// checkApplierRelease is Collector.CheckApplierRelease for a command that may need no relay, and so no credential.
+func checkApplierRelease(ctx context.Context, cfg *config.Config, name string) error {
+	if collector, err := newCollector(cfg, []string{name}); err == nil {
+		defer collector.Relays.Close()
+		return collector.CheckApplierRelease(ctx, name)
+	}
+	return nil
 }
 
 // selectIdentity returns the operator, except on a machine that lacks the operator's credential,

@@ -178,9 +178,13 @@ func (a *application) runWithSubscription(run func(context.Context, *config.Conf
 	})
 }
 
-// runOnSubscriber is runWithSubscription for a command that must not act on a former primary of the subscriber.
+// runOnSubscriber is runWithSubscription for a command that must not act on a former primary of the subscriber,
+// nor migrate the state of a running applier of another release.
 func (a *application) runOnSubscriber(run func(context.Context, *config.Config, *config.Subscription) error) runFunction {
 	return a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
+		if err := checkApplierRelease(ctx, cfg, subscription.Name); err != nil {
+			return err
+		}
 		if err := pinPrimary(ctx, cfg, subscription); err != nil {
 			return err
 		}

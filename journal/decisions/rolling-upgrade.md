@@ -29,3 +29,11 @@ An applier without a relay of its release cannot report. A relay therefore notes
 
 Both releases write `pgfanout.slots`. A migration of the publisher's schema runs when the first relay is upgraded, so the previous relay must keep running through it, and must start after it.
 `TestTwoReleasesStreamTogether` checks both, and so covers every migration that a release adds.
+
+## Independent test
+
+A model that had not written the code ran 0.4.0 beside this release, with TLS and freight load with prepared transactions. It paused the old relay, killed the new one, paused the old applier and caused a conflict on both subscribers.
+In each state, `wait` of both releases succeeded only when a marker row was there, and `status` of both agreed. A campaign of 14 faults with `--upgrade-from` and `--standby` had no violation.
+
+It found that this release's `resync` succeeded for a running 0.4.0 applier, and migrated the subscriber. That depot then stayed `disconnected`, without the cause, until its upgrade. Only the manual warned of it, and `status` recommended `skip` and `repair`
+for the depot's conflict. These commands now refuse while the applier reports to a relay of another release. They do not refuse for an applier that has ended, because `promote` must work after the loss of its machine.

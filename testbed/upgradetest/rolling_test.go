@@ -129,6 +129,32 @@ func TestTwoReleasesStreamTogether(t *testing.T) {
 	}
 }
 
+// A command that migrated the subscriber's state would stop the depot until its upgrade.
+func TestCommandsRefuseRunningApplierOfPreviousRelease(t *testing.T) {
+	t.Parallel()
+	c := startMixedCluster(t, nil)
+	depot, generations := c.Subscribers[1], c.listGenerations()
+	c.upgradeDaemon(t, c.subscriber.Applier)
+	const insertSQL = "INSERT INTO orders VALUES (-1, 'new', '{a,b}', '')"
+	depot.MustExec(t, insertSQL)
+	c.Publisher.MustExec(t, insertSQL)
+	lsn := c.RequireState(t, "depot", "conflict").ErrorLSN.String()
+	for _, arguments := range [][]string{{"skip", "depot", "--lsn", lsn}, {"resync", "depot"}, {"resync", "depot", "--table", "orders"}, {"repair", "depot"}, {"promote", "depot"}} {
+		result, err := c.RunCommand(t.Context(), arguments...)
+		if err != nil || result.ExitCode == 0 || !strings.Contains(result.Stderr, "the applier of depot is of another release") {
+			t.Fatalf("%q: expected a refusal, actual %+v, error %v", arguments, result, err)
+		}
+	}
+	if actual := c.listGenerations(); actual != generations {
+		t.Fatalf("slots: expected %s, actual %s", generations, actual)
+	}
+	c.Binary = c.previousBinary
+	c.MustRunCommand(t, "skip", "depot", "--lsn", lsn)
+	c.Binary = c.currentBinary
+	c.MustRunCommand(t, "resync", "warehouse")
+	c.RequireConverged(t)
+}
+
 // The new relay has only what it has copied from the previous release, including an open and a prepared transaction.
 func TestEmptyRelayCopiesPreviousRelease(t *testing.T) {
 	t.Parallel()

@@ -1,12 +1,29 @@
 package status
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
+
+// releaseCheckTimeout limits the time by which an unresponsive relay delays a command.
+const releaseCheckTimeout = time.Second
+
+// CheckApplierRelease returns an error if the subscription's applier is running, and reports to a relay of another release.
+func (c *Collector) CheckApplierRelease(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, releaseCheckTimeout)
+	defer cancel()
+	view := c.Collect(ctx).GetSubscription(name).view
+	if view.SlotStatus == nil || view.Report == nil || view.ReportAge > maxConnectingReportAge || !view.relay.IsOtherRelease() {
+		return nil
+	}
+	return fmt.Errorf("the applier of %s is of another release (protocol %s; this command has %s), so nothing was changed; "+
+		"run the command of that release, or upgrade the applier first", name, view.relay.Protocol, protocol.Version)
+}
 
 // explainOtherReleases replaces the cause of each disconnected subscription whose applier may have no relay of its release.
 func (r *Report) explainOtherReleases(statuses []*protocol.Status) {
