@@ -113,13 +113,16 @@ func requireLost(t *testing.T, top *topology.Topology, subscriber *topology.Subs
 	}
 }
 
-// requireUnstoredLoss waits until status shows a loss, and checks that the publisher's table does not have it.
+// requireUnstoredLoss waits until status shows a loss, and checks that wait fails with it, that the applier waits, and that the publisher's table does not have it.
 func requireUnstoredLoss(t *testing.T, top *topology.Topology, subscriber *topology.Subscriber, expectedReason string) {
 	t.Helper()
 	requireNoError(t, subscriber.Applier.Start())
 	reason := top.RequireState(t, subscriber.Name, "lost").Error
 	requireContains(t, reason, expectedReason)
 	requireContains(t, reason, "nothing is discarded yet")
+	if result, err := top.RunCommand(t.Context(), "wait", subscriber.Name, "--timeout", "1s"); err != nil || result.ExitCode == 0 || !subscriber.Applier.IsRunning() {
+		t.Fatalf("expected a failure of wait and a running applier, actual %+v, error %v, applier's log:\n%s", result, err, subscriber.Applier.ReadLogTail())
+	}
 	if state := top.Publisher.MustQueryText(t, "SELECT state FROM pgfanout.slots WHERE name = $1", subscriber.Name); state == "lost" {
 		t.Fatalf("slot %s: expected no stored loss, actual state %s", subscriber.Name, state)
 	}

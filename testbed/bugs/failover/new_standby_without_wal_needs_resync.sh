@@ -20,6 +20,7 @@ if ! is_control; then
   wait_until 60 has_state lost || record_fault "the slot is not lost: $(print_status)"
   print_status
   [ "$(count_rows "$SUBSCRIBER_PORT")" = 0 ] || record_fault "a commit was applied after the gap"
+  ! has_exited "$APPLIER_PID" || record_fault "the applier has exited, although the slot could be saved"
   "$PGFANOUT" resync s || record_fault "resync failed"
   wait_for_relay relay1
   ! has_exited "$APPLIER_PID" || start_applier
