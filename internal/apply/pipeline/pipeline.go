@@ -56,6 +56,7 @@ type Conn struct {
 	statementNames map[string]string // by SQL text
 	messageStart   int               // offset in Buffer of the message being built
 	statementCount int               // in the current sequence
+	queueDeferred  func()            // see Defer
 
 	errorHooks []func(*pgconn.PgError)
 
@@ -126,8 +127,11 @@ func (c *Conn) receive(ctx context.Context, frontend *pgproto3.Frontend) error {
 	}
 }
 
-// GetStatementCount returns the number of statements queued in the current sequence.
-func (c *Conn) GetStatementCount() int { return c.statementCount }
+// GetStatementCount returns the number of statements queued in the current sequence, including a deferred one.
+func (c *Conn) GetStatementCount() int {
+	c.QueueDeferred()
+	return c.statementCount
+}
 
 func (c *Conn) startMessage(kind byte) {
 	c.messageStart = len(c.Buffer)
@@ -154,9 +158,9 @@ func (c *Conn) appendParse(name, sql string, parameterTypes []pg.OID) {
 	c.finishMessage()
 }
 
-func (c *Conn) startBind(name string, parameterCount int) {
+func (c *Conn) startBind(portal, name string, parameterCount int) {
 	c.startMessage('B')
-	c.Buffer = append(append(c.Buffer, 0), name...)
+	c.Buffer = append(append(append(c.Buffer, portal...), 0), name...)
 	c.Buffer = append(c.Buffer, 0, 0, 1, 0, 1) // one format code for all parameters: binary
 	c.Buffer = binary.BigEndian.AppendUint16(c.Buffer, uint16(parameterCount))
 }
@@ -165,13 +169,13 @@ func (c *Conn) startBind(name string, parameterCount int) {
 // parameterCount binary parameters, each with its length, and calls FinishStatement.
 // parameterTypes is needed only if sql does not use every parameter.
 func (c *Conn) StartStatement(sql string, parameterCount int, parameterTypes ...pg.OID) {
-	c.startBind(c.Prepare(sql, parameterTypes...), parameterCount)
+	c.QueueDeferred()
+	c.startBind("", c.Prepare(sql, parameterTypes...), parameterCount)
 }
 
 // FinishStatement queues the execution of the statement that StartStatement began.
 func (c *Conn) FinishStatement() {
-	c.Buffer = append(c.Buffer, 0, 0)
-	c.finishMessage()
+	c.FinishPortal()
 	c.appendMessage('E', "\x00\x00\x00\x00\x00")
 	c.statementCount++
 }
@@ -207,7 +211,8 @@ func (c *Conn) ParseUnnamed(sql string) { c.appendParse("", sql, nil) }
 
 // QueueUnnamed queues the statement of the last ParseUnnamed.
 func (c *Conn) QueueUnnamed() {
-	c.startBind("", 0)
+	c.QueueDeferred()
+	c.startBind("", "", 0)
 	c.FinishStatement()
 }
 
@@ -228,12 +233,14 @@ func (c *Conn) FinishCopy() {
 // QueueMark requests an acknowledgment that all preceding statements have succeeded. It closes a
 // portal that does not exist, which is the cheapest request that has a distinct answer.
 func (c *Conn) QueueMark() {
+	c.QueueDeferred()
 	c.appendMessage('C', "Pmark\x00")
 	c.appendMessage('H', "")
 }
 
 // Send writes the queued messages. If that fails, so does receiving, and Await reports the cause.
 func (c *Conn) Send() {
+	c.QueueDeferred()
 	c.writeBuffer()
 	c.Buffer = c.Buffer[:0]
 	if cap(c.Buffer) > maxRetainedBufferSize {
@@ -251,6 +258,7 @@ func (c *Conn) Await() error {
 
 // SendSync ends the sequence and sends it. Its result is acknowledged like a mark.
 func (c *Conn) SendSync() {
+	c.QueueDeferred()
 	c.appendMessage('S', "")
 	c.statementCount = 0
 	c.Send()

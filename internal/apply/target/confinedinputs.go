@@ -50,7 +50,7 @@ func (w *Writer) queueConfinedInputs(t *Table, sql string, rowCount int) {
 		expression = "pg_catalog.concat(" + expression + ", '(', pg_catalog.array_to_string(ARRAY[pg_catalog.format('%L', " +
 			strings.Join(parameters, "), pg_catalog.format('%L', ") + ")], ','), ')')"
 	}
-	w.queueInputs(t.executor.formatCall(expression, false), rowCount)
+	w.addToCall(t.executor, expression, rowCount, size)
 }
 
 func (w *Writer) queueThroughCursor(t *Table, sql string, parameters []string, rowCount int) {

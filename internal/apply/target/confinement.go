@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -103,7 +104,12 @@ func (e *MissingExecutorError) loadExecutor(ctx context.Context, conn *pgx.Conn,
 
 // formatCall returns a statement that executes the value of the text expression. If hasResult, both return one bigint.
 func (e *executor) formatCall(expression string, hasResult bool) string {
-	return fmt.Sprintf("SELECT pgfanout.leave_executor(pgfanout.enter_executor('%d', '%s', %t), %s(%s, %t))", e.oid, e.version, e.hasCode, e.name, expression, hasResult)
+	return e.formatCallWith(expression, strconv.FormatBool(hasResult))
+}
+
+// formatCallWith takes hasResult as SQL. NULL is false, and also has the effect of formatTriggerFiring.
+func (e *executor) formatCallWith(expression, hasResult string) string {
+	return fmt.Sprintf("SELECT pgfanout.leave_executor(pgfanout.enter_executor('%d', '%s', %t), %s(%s, %s))", e.oid, e.version, e.hasCode, e.name, expression, hasResult)
 }
 
 // formatTriggerFiring returns the statement after which no trigger event is pending.
@@ -291,8 +297,10 @@ func (w *Writer) fireConfinedTriggers(hasPrivilegedEvents bool) {
 	if len(w.usedExecutors) == 0 {
 		return
 	}
-	for _, sql := range listTriggerFirings(w.usedExecutors, hasPrivilegedEvents) {
-		w.Conn.Queue(sql)
+	if len(w.usedExecutors) > 1 || hasPrivilegedEvents || !w.addTriggerFiring(w.usedExecutors[0]) {
+		for _, sql := range listTriggerFirings(w.usedExecutors, hasPrivilegedEvents) {
+			w.Conn.Queue(sql)
+		}
 	}
 	w.usedExecutors = w.usedExecutors[:0]
 }

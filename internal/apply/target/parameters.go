@@ -168,7 +168,13 @@ func (t *Table) appendText(dst []byte, index int, data []byte) ([]byte, error) {
 }
 
 func (w *Writer) queueInputs(sql string, rowCount int) {
-	conn := w.Conn
+	w.Conn.StartStatement(sql, len(w.inputs), w.listInputTypes(rowCount)...)
+	w.appendInputs(rowCount)
+	w.Conn.FinishStatement()
+}
+
+// listInputTypes returns a slice that is valid until the next call.
+func (w *Writer) listInputTypes(rowCount int) []pg.OID {
 	w.types = w.types[:0]
 	for index := range w.inputs {
 		if rowCount == 1 {
@@ -177,7 +183,11 @@ func (w *Writer) queueInputs(sql string, rowCount int) {
 			w.types = append(w.types, w.inputs[index].arrayType)
 		}
 	}
-	conn.StartStatement(sql, len(w.inputs), w.types...)
+	return w.types
+}
+
+func (w *Writer) appendInputs(rowCount int) {
+	conn := w.Conn
 	for index := range w.inputs {
 		input := &w.inputs[index]
 		if rowCount > 1 {
@@ -189,7 +199,6 @@ func (w *Writer) queueInputs(sql string, rowCount int) {
 		conn.AppendBytes(input.elements, input.references...)
 		input.references = nil
 	}
-	conn.FinishStatement()
 	w.limitRetainedInputs()
 }
 

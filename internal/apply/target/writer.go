@@ -48,6 +48,8 @@ type Writer struct {
 	inputs      []input
 	types       []pg.OID
 
+	call executorCall
+
 	// The state of the current transaction.
 	maxTimeOffset       int32
 	unguardedTables     map[*Table]bool

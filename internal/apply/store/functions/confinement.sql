@@ -15,7 +15,7 @@ CREATE OR REPLACE FUNCTION pgfanout.provide_executor(owner_oid regrole, may_crea
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     -- REASSIGN OWNED or a restore can give the function another owner, and let other roles call it.
-    -- A read-only subtransaction fires the events that triggers have deferred again, and can add none.
+    -- A NULL in either argument fires the deferred triggers. A read-only subtransaction fires the events that triggers have deferred again, and can add none.
     body constant text := format($body$
         DECLARE
             result pg_catalog.int8;
@@ -26,7 +26,8 @@ DECLARE
                 EXECUTE statement INTO result;
             ELSIF statement IS NOT NULL THEN
                 EXECUTE statement;
-            ELSE
+            END IF;
+            IF statement IS NULL OR has_result IS NULL THEN
                 SET CONSTRAINTS ALL IMMEDIATE;
                 BEGIN
                     SET LOCAL transaction_read_only = on;
@@ -123,6 +124,22 @@ BEGIN
     ELSE
         EXECUTE statement;
     END IF;
+END $$;
+
+-- Returns the commands of the cursors pgfanout_1 to pgfanout_N, and closes them; see target/executorcall.go.
+CREATE OR REPLACE FUNCTION pgfanout.collect_commands(cursor_count bigint) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    source pg_catalog.refcursor;
+    command pg_catalog.text;
+    commands pg_catalog.text;
+BEGIN
+    FOR number IN 1..cursor_count LOOP
+        source := pg_catalog.concat('pgfanout_', number);
+        FETCH source INTO command;
+        CLOSE source;
+        commands := pg_catalog.concat(commands, command, ';');
+    END LOOP;
+    RETURN commands;
 END $$;
 
 -- Fails if the executor has been altered. Returns the settings on which the meaning of the applier's statements depends.

@@ -1,0 +1,52 @@
+package target
+
+import "strconv"
+
+// maxCallSize is the size of the parameters from which a call takes no further statement, because the backend parses all of its literals at once.
+const maxCallSize = 1 << 20
+
+// executorCall collects consecutive statements of one executor, because entering and leaving an executor costs as much as writing 30 rows.
+// Each statement is a portal that returns its command. pipeline.Conn.Defer queues the call before any other statement.
+type executorCall struct {
+	executor      *executor // nil if no call is deferred
+	portalCount   int64
+	size          int
+	firesTriggers bool
+}
+
+// addToCall makes e execute the value of the text expression, whose parameters are the Writer's inputs and have the given size.
+func (w *Writer) addToCall(e *executor, expression string, rowCount, size int) {
+	// Code can change the settings by which the next statement's literals are read, and only the end of a call restores them.
+	if pending := w.call.executor; pending != nil && (pending.hasCode || *pending != *e || w.call.size+size > maxCallSize) {
+		w.Conn.QueueDeferred()
+	}
+	if w.call.executor == nil {
+		w.call.executor = e
+		w.Conn.Defer(w.queueCall)
+	}
+	w.call.portalCount++
+	w.call.size += size
+	w.Conn.StartPortal("pgfanout_"+strconv.FormatInt(w.call.portalCount, 10), "SELECT "+expression, len(w.inputs), w.listInputTypes(rowCount)...)
+	w.appendInputs(rowCount)
+	w.Conn.FinishPortal()
+}
+
+// addTriggerFiring reports whether the deferred call is that of e, and then queues it with the effect of formatTriggerFiring.
+func (w *Writer) addTriggerFiring(e *executor) bool {
+	if w.call.executor == nil || *w.call.executor != *e {
+		return false
+	}
+	w.call.firesTriggers = true
+	w.Conn.QueueDeferred()
+	return true
+}
+
+func (w *Writer) queueCall() {
+	call := w.call
+	w.call = executorCall{}
+	hasResult := "false"
+	if call.firesTriggers {
+		hasResult = "NULL"
+	}
+	w.Conn.Queue(call.executor.formatCallWith("pgfanout.collect_commands($1)", hasResult), call.portalCount)
+}

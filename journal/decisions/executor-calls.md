@@ -1,0 +1,46 @@
+# The cost of an executor call
+
+## Problem
+
+Every statement of an ordinary owner's table runs in an [executor](confinement-roles.md). On freight with 1% two-phase and 5,000 transactions in doubt, `pg_stat_statements` showed 9.5 calls for each
+batch of 100 transactions. The calls took 29 s, and the statements inside them only 15.4 s (one run, 8 cores of a shared machine).
+
+| Part of the difference | Share |
+|---|---|
+| Entering and leaving, 163 µs for a call without a statement. `pg_prepared_statement()` alone took 88 µs. | 5.6 s |
+| Receiving the arrays, printing them as literals and parsing those | 8 s |
+
+The calls for the dependent docks, the dependent orders and the deferred triggers also lie between two commits, so they bound the rate.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Write tables without owner code directly | Unsafe; see [confinement roles](confinement-roles.md). A guard that fails at every analysis outside an executor does not help: `ExecOpenIndices` simplifies the expressions of an index that `CREATE INDEX CONCURRENTLY` has added since the plan was validated. By reading. |
+| Skip the check of the prepared statements if no code has run | No proof was found. A guard is itself a prepared statement, which the code could have replaced. |
+| Pass the arrays in a portal, which the statement reads with a function | Built and run on freight, but not timed on a quiet machine. An earlier SQL experiment suggests 1.5 µs for each row. The server analyzes the statement again as the owner, who would need `USAGE` on the schema `pgfanout`, and with that could alter its executor. The executors have since moved to a schema of their own, so this is the next option to time. |
+| Print the literals in the applier | Not built. It needs an exact text form for every type of the subscriber. |
+| **One call for consecutive statements of the same executor, and for the deferred triggers** | Taken. The calls of a batch fell from 9.5 to 3.3. |
+
+Each statement is bound to a portal that returns its command, so the number of prepared statements does not grow with the combinations. The pipeline queues the call before any other statement, and
+when a caller asks for the statement count. Replays and large transactions therefore still have one call for each statement, and name the row that has failed. A table with code ends a call,
+because that code can change `DateStyle` before the next literal is read.
+
+## Gain
+
+The change alone, in three alternating runs of `testbed bench catchup-1 catchup-5 lag-light --cores 8 --skip-built-in --scale 0.4`. The host withheld 2 to 101 s of CPU time in a run, more from the earlier version.
+
+| Measure | Before | After | Medians |
+|---|---|---|---|
+| 1% two-phase, txn/s | 59,452; 73,974; 81,961 | 89,851; 79,840; 88,540 | +20%; the ranges overlap, and the last pair gives +8% |
+| 5% two-phase, txn/s | 20,985; 19,082; 22,929 | 24,495; 26,173; 27,584 | +25% |
+| Lag at 2,000 txn/s, p50, ms | 2.61; 2.29; 2.38 | 1.61; 1.45; 1.47 | -38% |
+
+## What remains with 5,000 transactions in doubt
+
+From the same profile, with nothing built yet:
+
+- The docks' `MERGE` takes 45 to 60 µs for each row, and is serial. `currtid2` takes a new snapshot, with 5,000 XIDs, for each row.
+- Autovacuum spends its time in `TransactionIdIsInProgress`. That function caches one XID, so the rows that a batch inserts should be cheap; the replaced versions are not.
+  A writer could keep the TIDs that its lookup finds, and read them in its next batch. That would need no `RETURNING`, log table or further connection.
+- While only prepared transactions have written an empty table, each of them calls `record_written_leaves`, which scans the uncommitted records of the others: 1 to 2 ms each.
