@@ -98,11 +98,15 @@ func measureReceiveTime(b *testing.B, top *topology.Topology, startLSN, endLSN p
 // BenchmarkLatency measures the time from the acknowledgment of a commit to its arrival on a stream.
 // The commits are too far apart for the relay to coalesce them.
 func BenchmarkLatency(b *testing.B) {
-	for _, name := range []string{"no standby", "synchronous standby"} {
+	for _, name := range []string{"no standby", "asynchronous standby", "synchronous standby"} {
 		b.Run(name, func(b *testing.B) {
-			top := topology.CreateForTest(b, newItemOptions("copy"))
+			options := newItemOptions("copy")
+			options.PublisherOptions.Settings = map[string]string{"fsync": "on"}
+			top := topology.CreateForTest(b, options)
+			if name != "no standby" {
+				alterSystem(b, startStandby(b, top), "fsync", "on")
+			}
 			if name == "synchronous standby" {
-				startStandby(b, top)
 				requireSynchronous(b, top)
 			}
 			requireNoError(b, top.Relays[0].Start())
