@@ -210,6 +210,7 @@ func (s *Session) updateRequirements() bool {
 		current.update(requirementInput{
 			confirmedLSN: s.getConfirmedLSN(index), latest: g.latest, releasedLSN: s.releasedLSN, slotLimit: primary.Status.SlotLimit,
 			hasTimeout: index == settingHosts && g.quorum.IsDefault, hasNoMember: index == settingHosts && s.members.hasNoMember,
+			isDisconnected: s.members.isDisconnected(),
 		})
 		suspensions[index] = current.suspension
 	}

@@ -49,6 +49,18 @@ func TestRequirement(t *testing.T) {
 	}
 }
 
+func TestStandbyThatReadsOnlyArchiveTimesOutOnce(t *testing.T) {
+	t.Parallel()
+	r := requirement{suspension: suspendedByTimeout, resumeLSN: 10}
+	input := requirementInput{confirmedLSN: 20, releasedLSN: 20, latest: flushSample{lsn: 20}, hasTimeout: true}
+	for _, expected := range []pg.LSN{unlimitedLSN, 20} {
+		input.isDisconnected = !input.isDisconnected
+		if r.update(input); r.getLimit() != expected {
+			t.Fatalf("isDisconnected = %t: expected limit %d, actual %d", input.isDisconnected, expected, r.getLimit())
+		}
+	}
+}
+
 func TestOutageOfPrimaryReleasesNothing(t *testing.T) {
 	t.Parallel()
 	g := New(nil, func() config.Publisher { return config.Publisher{} }, nil)

@@ -61,6 +61,11 @@ func (m *memberSet) selectMembers(quorum config.StandbyQuorum, primary hosts.Pri
 	m.confirmedLSN = m.findQuorumLSN(min(quorum.Size, len(m.members)), quorum.IsOrdered)
 }
 
+// isDisconnected reports whether there are members, none of which streams WAL.
+func (m *memberSet) isDisconnected() bool {
+	return len(m.members) > 0 && !slices.ContainsFunc(m.members, func(current member) bool { return current.isStreaming })
+}
+
 // findQuorumLSN sorts the members, so that the first size of them form the quorum.
 func (m *memberSet) findQuorumLSN(size int, isOrdered bool) pg.LSN {
 	if m.hasNoMember {

@@ -63,6 +63,9 @@ type requirementInput struct {
 	slotLimit    int64 // max_slot_wal_keep_size, or 0 if it is not set
 	hasTimeout   bool
 	hasNoMember  bool // no standby is known for which waiting could succeed
+	// isDisconnected is true if no standby streams. A standby that reads only the archive catches up with each
+	// segment, and would then cause another timeout.
+	isDisconnected bool
 }
 
 func (r *requirement) update(input requirementInput) {
@@ -87,7 +90,8 @@ func (r *requirement) update(input requirementInput) {
 	case input.hasNoMember:
 		r.suspension = suspendedByNoMember
 	case r.suspension != notSuspended:
-		if len(r.unconfirmed) == 0 || r.confirmedLSN >= r.resumeLSN && lag < resumeLag && !exceedsSlotShare(r.confirmedLSN, 2*slotLimitDivisor) {
+		hasCaughtUp := len(r.unconfirmed) == 0 || r.confirmedLSN >= r.resumeLSN && lag < resumeLag && !exceedsSlotShare(r.confirmedLSN, 2*slotLimitDivisor)
+		if hasCaughtUp && (!input.hasTimeout || !input.isDisconnected) {
 			r.suspension = notSuspended
 		}
 		return
