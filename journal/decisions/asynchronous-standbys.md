@@ -1,0 +1,34 @@
+# Waiting for the publisher's asynchronous standbys
+
+## Problem
+
+The primary streams WAL to the relays and to its standbys at the same time. In a trial, a failover to a standby that was 300 ms
+behind lost every slot, because each subscriber had a commit that the failover erased. Relays waited only for synchronous standbys, and ignored
+`synchronized_standby_slots`, which protects built-in subscriptions.
+
+An earlier prototype waited for that setting. A failover that erased about 800 commits then lost no slot, but a stopped standby made the primary invalidate the
+relay's own slot. I repeated the first result with the campaign's `fail-over-to-lagging-standby`: no slot is lost, and with `wait_for_standbys = "none"` the fault loses slots.
+I did not repeat the invalidation; `TestNamedStandbyCannotInvalidateRelaySlot` writes 176 MB against a limit of 128 MB with the release rule.
+
+## Decision
+
+`relay/gate` has one state machine, `requirement`, for each of the three settings. It withholds WAL or is suspended, and a suspension is a warning, a metric and an alert.
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| Source of a standby's position | `IDENTIFY_SYSTEM` on the standby, which returns the flushed position with its timeline, and needs only `REPLICATION` | `pg_stat_wal_receiver` needs `pg_read_all_stats`, which existing roles lack, so the new default would have stopped them. `pg_last_wal_receive_lsn()` has no timeline, so a diverged standby would confirm WAL that it lacks. The primary's `pg_stat_replication` omits cascaded standbys, and cannot be matched to the hosts of `dsn`. |
+| Timeout of the default | The age of the oldest unconfirmed WAL, 8 s | The time without progress never expires for a slow standby, whose lag every subscriber would inherit without limit. |
+| Clock | Time between successful polls of the primary, with each gap counted as at most 2 s, and restarted with the primary | A wall clock expires when the primary has died, and then releases exactly the WAL that the failover erases. |
+| Protection of the relay's slot | Suspend at half of `max_slot_wal_keep_size` | Releasing only the excess keeps subscribers tens of gigabytes behind, and protects nothing, since they already have WAL that the standby lacks. |
+| End of a suspension | The standbys have the WAL of the suspension's time, and lag by less than 4 s and a quarter of the limit. The default also requires a standby that streams. | My first version had no condition on streaming. A standby that reads only the archive would have caught up with each segment, and caused another timeout. |
+| Missing slot in `synchronized_standby_slots` | Stall with the slot's name, as PostgreSQL does | Ignoring the slot would not honor the setting while a standby is being rebuilt. |
+
+The release rule also applies to synchronous standbys. Writers with `synchronous_commit = local`, and any large transaction, continue to write WAL while those are down.
+A release can lose slots if a failover follows, whereas an invalidated physical slot loses them unless there is an archive.
+
+## Limits
+
+- `ANY 1` protects only the promotion of the most advanced standby.
+- If the primary stays reachable for the relays and is cut off from its standbys for more than 8 s, the default releases WAL that a later promotion erases. Only an explicit setting prevents that.
+- The knowledge that a host is a former primary is in memory. After a restart of the relay, an explicit setting waits for an unreachable former primary, and `status` names it.
+  The default does not wait for a host that the process has never reached, so a restart beside a stopped standby adds no delay.
