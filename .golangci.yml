@@ -65,6 +65,9 @@ linters:
           list-mode: lax
           allow: [pgfanout/internal/base, pgfanout/internal/changelog, pgfanout/internal/config, pgfanout/internal/decode, pgfanout/internal/format, pgfanout/internal/protocol, pgfanout/internal/publication, pgfanout/internal/publisher, pgfanout/internal/relay]
           deny: [{ pkg: pgfanout/ }]
+        relay-router:
+          files: ["**/internal/relay/router/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/relay }]
         relay-stream:
           files: ["**/internal/relay/stream/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/relay$ }, { pkg: pgfanout/internal/relay/copysource }]

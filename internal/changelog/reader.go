@@ -93,6 +93,12 @@ func skipMessages(messages []byte, after pg.LSN, visit func(entry.Message) error
 // GetState returns the schema at the position given to NewReader.
 func (r *Reader) GetState() *schema.State { return r.state }
 
+// HasEarlierTables reports whether Next has yet to return Table messages from before the start.
+func (r *Reader) HasEarlierTables() bool { return len(r.tables) > 0 }
+
+// DiscardEarlierTables makes Next omit those messages.
+func (r *Reader) DiscardEarlierTables() { r.tables = nil }
+
 // Next returns one or more whole messages, and waits for them if the reader is at the log's end. On
 // a read-only log it returns io.EOF there. The result must not be modified, and is valid until the
 // next call. The first entry that has a body also gets the Table messages from before the start.

@@ -20,6 +20,7 @@ type routeCache struct {
 	// rejectedIDs is sorted, and replaces the evicted routes that pass no row.
 	rejectedIDs []schema.TableID
 	values      []entry.Value // the scratch space that the routes share
+	version     int           // counts the calls of discardRoutes
 }
 
 // defineTable records a descriptor. Of many, it omits those that state retains.
@@ -80,6 +81,7 @@ func (c *routeCache) evictRoutes(maxCount int) {
 }
 
 func (c *routeCache) discardRoutes() {
+	c.version++
 	c.routes = nil
 	c.rejectedIDs = c.rejectedIDs[:0]
 	clear(c.recent[:])

@@ -30,14 +30,7 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 		}
 	}
 	kind := message.GetKind()
-	rule := &r.insert
-	switch kind {
-	case entry.MessageUpdate:
-		rule = &r.update
-	case entry.MessageDelete:
-		rule = &r.delete
-	default:
-	}
+	rule := r.getRule(kind)
 	switch {
 	case !rule.isPublished:
 		return dst, nil

@@ -36,6 +36,7 @@ import (
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/pgoutput"
+	"pgfanout/internal/relay/router"
 	"pgfanout/internal/relay/slotstore"
 	"pgfanout/internal/relay/toast"
 )
@@ -68,6 +69,7 @@ type relay struct {
 	appliers *appliers.Registry
 	waiters  task.Demand // see protocol.WaiterDuration
 
+	router        router.Router
 	copyResources *copysource.CopyResources
 	toastValues   *toast.Values
 	consumers     *pgoutput.Server

@@ -115,7 +115,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 
 func (s *subscriptionStream) buildOptions() (stream.Sender, error) {
 	options := stream.Sender{
-		Log: s.log, Relay: s, ToastValues: s.toastValues, Logger: s.logger.With("subscription", s.subscription.Name),
+		Log: s.log, Relay: s, Router: &s.router, ToastValues: s.toastValues, Logger: s.logger.With("subscription", s.subscription.Name),
 		IsTwoPhase: s.subscription.IsTwoPhase(), OnCorruption: s.health.recordCorruption,
 	}
 	var err error

@@ -140,6 +140,7 @@ func (c *compiler) compileCall(r *nodetree.Reader, functionField, resultField st
 	}
 	if len(arguments) == 2 {
 		result.test = newComparisonTest(site.name, arguments[0], arguments[1])
+		result.keySet = newEqualityKeySet(site.name, arguments[0], arguments[1])
 	}
 	return result, nil
 }

@@ -21,6 +21,7 @@ type expression struct {
 	isColumn bool
 	index    int        // of the column, if isColumn
 	test     columnTest // an equivalent for values that are not NULL, if test.matches is set
+	keySet   *KeySet    // may be nil
 }
 
 func (e *expression) getType() scalarType { return scalarTypes[e.typeOID] }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -169,6 +170,10 @@ func (s *sampleTable) compareExpression(sql string, isBoolean bool, counts *outc
 		if predicate != nil {
 			if isMatch, predicateErr := predicate.Evaluate(tuple); (predicateErr == nil) != (err == nil) || isMatch != (err == nil && actual.isTrue()) {
 				s.t.Errorf("%s, row %d: predicate gave %t, %v; expression gave %+v, %v", sql, id, isMatch, predicateErr, actual, err)
+			}
+			if set := predicate.GetKeySet(); set != nil && !row[set.ColumnIndex].IsNull() && (err != nil || actual.isTrue()) &&
+				!slices.ContainsFunc(set.Keys, func(key []byte) bool { return string(key) == string(row[set.ColumnIndex].GetData()) }) {
+				s.t.Errorf("%s, row %d: expected false outside the keys %x, actual %+v, %v", sql, id, set.Keys, actual, err)
 			}
 		}
 		var serverErr *pgconn.PgError

@@ -46,6 +46,7 @@ func newJunction(operands []*expression, isOr bool) (*expression, error) {
 		return result, nil
 	})
 	result.test = combineTests(operands, isOr)
+	result.keySet = combineKeySets(operands, isOr)
 	return result, nil
 }
 

@@ -31,6 +31,7 @@ type ColumnResolver func(number int16) (index int, columnType *schema.Type, err 
 // Predicate is a compiled filter. It is not safe for concurrent use.
 type Predicate struct {
 	test          columnTest // the whole filter, if test.matches is set
+	keySet        *KeySet
 	root          evaluator
 	columnIndexes []int
 	row           []entry.Value // up to the last column that the filter needs
@@ -62,7 +63,7 @@ func Compile(trees []string, database *schema.Database, resolveColumn ColumnReso
 		return nil, err
 	}
 	slices.Sort(c.columnIndexes)
-	predicate := &Predicate{test: root.test, root: root.evaluate, columnIndexes: slices.Compact(c.columnIndexes)}
+	predicate := &Predicate{test: root.test, keySet: root.keySet, root: root.evaluate, columnIndexes: slices.Compact(c.columnIndexes)}
 	if len(predicate.columnIndexes) > 0 {
 		predicate.row = make([]entry.Value, slices.Max(predicate.columnIndexes)+1)
 	}

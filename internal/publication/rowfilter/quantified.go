@@ -58,9 +58,11 @@ func (c *compiler) compileQuantified(r *nodetree.Reader) (*expression, error) {
 	if len(list.constants) > 0 {
 		tests := make([]*expression, len(list.constants))
 		for index, constant := range list.constants {
-			tests[index] = &expression{test: newComparisonTest(site.name, scalar, newConstant(list.elementOID, constant))}
+			operand := newConstant(list.elementOID, constant)
+			tests[index] = &expression{test: newComparisonTest(site.name, scalar, operand), keySet: newEqualityKeySet(site.name, scalar, operand)}
 		}
 		result.test = combineTests(tests, isAny)
+		result.keySet = combineKeySets(tests, isAny)
 	}
 	return result, nil
 }

@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/router"
 	"pgfanout/internal/relay/toast"
 )
 
@@ -39,6 +40,7 @@ type Relay interface {
 type Sender struct {
 	Log              *changelog.Log
 	Relay            Relay
+	Router           *router.Router // may be nil
 	ToastValues      *toast.Values
 	Logger           *slog.Logger
 	Publications     []string // in the server encoding
@@ -100,17 +102,18 @@ func (s *Sender) SendEntries(ctx context.Context, limit pg.LSN) error {
 	if err != nil {
 		return err
 	}
-	defer source.Close()
+	follower := &logFollower{router: s.Router, log: log, source: source, output: &routedBatch{next: s.Send}}
+	defer func() { follower.source.Close() }()
 	filter, err := s.newFilter(ctx, s.ViewState(source.Reader.GetState()))
 	if err != nil {
 		return err
 	}
-	send := s.newTwoPhaseHandler(s.Send)
-	output := newSkippingFilterHandler(ctx, log, filter, send)
-	if !s.IsTwoPhase {
-		send, output = s.Send, s.newOnePhaseHandler(ctx, log, filter, s.Send)
+	newHandler := s.newOnePhaseHandler
+	if s.IsTwoPhase {
+		follower.output.next, newHandler = s.newTwoPhaseHandler(s.Send), newSkippingFilterHandler
 	}
-	s.ConnectFilter(ctx, filter, send)
+	output := newHandler(ctx, log, filter, follower.output.write)
+	s.ConnectFilter(ctx, filter, follower.output.write)
 	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return s.ReadState(ctx, lsn) }
 	filter.SetDeliveryHistory(s.NewDeliveryHistory(ctx, s.Position))
 	if err := ReadPrepares(ctx, log, s.PreparesToResend, output); err != nil {
@@ -122,13 +125,8 @@ func (s *Sender) SendEntries(ctx context.Context, limit pg.LSN) error {
 	if limit != NoLimit {
 		return source.ReadUntil(ctx, limit, output)
 	}
-	guard := s.newPublicationGuard(filter)
-	return source.ReadUntil(ctx, limit, func(messages []byte) error {
-		if err := output(messages); err != nil {
-			return err
-		}
-		return guard.checkPosition(ctx, filter, source.position)
-	})
+	follower.filter, follower.guard, follower.input = filter, s.newPublicationGuard(filter), output
+	return follower.followLog(ctx)
 }
 
 // holdForDeletedPrepare replaces a Prepare entry that the log no longer has with one that holds the stream. The copy
