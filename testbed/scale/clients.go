@@ -28,14 +28,14 @@ type protocolClient struct {
 	precedingRowCount int64
 }
 
-// clientSet is the state of the scenario "subscriptions".
+// clientSet is the state of the scenario "clients".
 type clientSet struct {
 	*cluster
 	clients  []*protocolClient
 	rowCount int64 // committed so far
 }
 
-func (r *runner) runSubscriptions(ctx context.Context) error {
+func (r *runner) runClients(ctx context.Context) error {
 	options := topology.Options{
 		Schema: parcelSchema, PublisherSQL: "CREATE PUBLICATION parcels FOR TABLE parcel; CREATE SCHEMA depot; CREATE PUBLICATION depots FOR TABLES IN SCHEMA depot",
 		Subscriptions: []topology.Subscription{{Name: "current", Publications: []string{"parcels"}}},

@@ -29,12 +29,12 @@ type Options struct {
 	OpenCount int
 	// SubscriberCount is the number of subscribers in "open" and "large".
 	SubscriberCount int
-	// ClientCount and TableCount are the numbers of subscriptions and of further tables in "subscriptions".
+	// ClientCount is the number of subscriptions in "subscriptions" and "clients", and TableCount that of further tables in "clients".
 	ClientCount, TableCount int
 	// ReceivesTables adds those tables to the slice of each client.
 	ReceivesTables bool
 	// In "prepared", Workload runs at Rate transactions a second until both PreparedDuration has
-	// passed and CommitCount transactions have committed. Rate also limits the load that writes a backlog.
+	// passed and CommitCount transactions have committed. Rate also limits the load that writes a backlog, and that of "subscriptions".
 	Workload         string
 	Rate             float64
 	PreparedDuration time.Duration
@@ -62,7 +62,8 @@ var Scenarios = []Scenario{
 	{"prepared", "two transactions stay prepared under load while every process restarts", 0, (*runner).runPrepared},
 	{"backlog", "two subscribers far behind; one catches up, and one passes max_slot_lag", 20 << 30, (*runner).runBacklog},
 	{"beside", "small commits beside one large transaction, and the same with built-in replication", 768 << 20, (*runner).runBeside},
-	{"subscriptions", "protocol clients pause at different positions and schema versions", 256 << 20, (*runner).runSubscriptions},
+	{"subscriptions", "many appliers, each with a share of the rows, while a relay and appliers are killed", 0, (*runner).runSubscriptions},
+	{"clients", "protocol clients pause at different positions and schema versions", 256 << 20, (*runner).runClients},
 	{"copy", "an added table is copied under load while each process and server is killed", 20 << 30, (*runner).runCopy},
 	{"copy-added", "the lag of another table while a table is added, and then copied by resync --table", 2_000_000_000, (*runner).runAddedCopy},
 	{"copy-widened", "the lag of another table while a row filter is widened", 2_000_000_000, (*runner).runWidenedCopy},
