@@ -143,7 +143,7 @@ func (a *applier) run(ctx context.Context, registry prometheus.Registerer, maint
 	defer cancel(nil)
 	cfg := a.config
 	tasks.Go(func() { a.relay.SendReports(ctx) })
-	tasks.Go(func() { cancel(watchEpochs(ctx, cfg, &a.clients, a.claimedEpochs)) })
+	tasks.Go(func() { cancel(watchEpochs(ctx, cfg, &a.clients, a.statusTracker, a.claimedEpochs)) })
 	tasks.Go(func() { maintainLease(ctx) })
 	err := a.runSessions(ctx)
 	if errors.Is(context.Cause(ctx), sessionerror.ErrSuperseded) {

@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/apply/failover"
 	"pgfanout/internal/apply/sessionerror"
+	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
@@ -19,7 +20,7 @@ const epochCheckInterval = time.Second
 
 // watchEpochs returns ErrSuperseded once a relay knows a later applier of the subscription, or nil when ctx is done. The fence
 // does not reach an applier that writes another database, as after a move of the subscriber.
-func watchEpochs(ctx context.Context, cfg *config.Config, clients *protocol.ClientCache, claimedEpochs <-chan store.Epoch) error {
+func watchEpochs(ctx context.Context, cfg *config.Config, clients *protocol.ClientCache, tracker *status.Tracker, claimedEpochs <-chan store.Epoch) error {
 	request := protocol.PrimaryRequest{SlotRequest: protocol.SlotRequest{Subscription: clients.Identity.Name}}
 	select {
 	case epoch := <-claimedEpochs:
@@ -27,7 +28,7 @@ func watchEpochs(ctx context.Context, cfg *config.Config, clients *protocol.Clie
 	case <-ctx.Done():
 		return nil
 	}
-	for claimTime := time.Now(); ctx.Err() == nil; _ = task.Sleep(ctx, epochCheckInterval) {
+	for claimTime := time.Now(); ctx.Err() == nil; _ = task.Sleep(ctx, tracker.ScaleInterval(epochCheckInterval)) {
 		request.EpochAge = time.Since(claimTime)
 		responses, _ := failover.SendPrimaryRequest(ctx, cfg, clients, request) // repeated if it fails
 		if slices.ContainsFunc(responses, func(response protocol.PrimaryResponse) bool { return response.HasLaterEpoch }) {

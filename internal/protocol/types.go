@@ -191,6 +191,8 @@ type ReportReceipt struct {
 	RelayStall string `json:"relay_stall,omitzero"`
 	// HasStandby reports that a standby applier waits for the subscription's lease.
 	HasStandby bool `json:"has_standby,omitzero"`
+	// IntervalFactor, if it is above 1, multiplies the intervals of the applier's periodic checks and reports.
+	IntervalFactor int `json:"interval_factor,omitzero"`
 	// PreviewXIDs lists large transactions that are open on the publisher, oldest first; see Client.OpenPreview.
 	PreviewXIDs []pg.XID `json:"preview_xids,omitzero"`
 }

@@ -152,6 +152,7 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request,
 	}
 	local := s.getRelayStatus()
 	receipt := protocol.ReportReceipt{Time: readClock(), PreviewXIDs: s.listPreviewXIDs(), RelayStall: local.DescribeStall()}
+	receipt.IntervalFactor = getIntervalFactor(len(s.config.getConfig().Subscriptions))
 	if _, err := s.config.getConfig().GetSubscription(report.Subscription); err == nil {
 		receipt.HasStandby = s.appliers.RecordReport(&report, time.Now())
 	}

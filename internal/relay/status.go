@@ -14,6 +14,10 @@ import (
 // maxReportAge is the age of the last report above which a subscription is disconnected.
 const maxReportAge = 2 * time.Second
 
+// getIntervalFactor slows the checks of a large fleet, which cost the relays and each subscriber even while nothing changes.
+// The longest interval between reports, 0.85 s, stays below half of maxReportAge.
+func getIntervalFactor(subscriptionCount int) int { return min(1+subscriptionCount/100, 4) }
+
 // clockOrigin makes readClock monotonic within a process.
 var clockOrigin = time.Now()
 

@@ -72,7 +72,7 @@ func (f *metadataPoller) FollowPublisher(isCopying func() bool) error {
 		}
 		// A single long round has awaited the relay or a server; many tables make every round long.
 		duration := time.Since(start)
-		interval = min(max(minFollowInterval, followPauseFactor*min(duration, previousDuration)), maxFollowInterval)
+		interval = min(max(f.relay.Status.ScaleInterval(minFollowInterval), followPauseFactor*min(duration, previousDuration)), maxFollowInterval)
 		previousDuration = duration
 	}
 }

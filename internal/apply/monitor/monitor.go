@@ -36,10 +36,14 @@ func (m *Monitor) RunChecks() error {
 	ticker := time.NewTicker(connection.ConfirmInterval)
 	defer ticker.Stop()
 	m.conn = conn
-	for err == nil {
+	for remainingTime := time.Duration(0); err == nil; {
 		select {
 		case <-ticker.C:
-			err = m.runQueries(m.checkAll)
+			check := m.checkStall // measures time by counting its calls
+			if remainingTime -= connection.ConfirmInterval; remainingTime <= 0 {
+				check, remainingTime = m.checkAll, m.StatusTracker.ScaleInterval(connection.ConfirmInterval)
+			}
+			err = m.runQueries(check)
 		case obsolete := <-m.Cleanups:
 			err = m.runQueries(func(ctx context.Context) error {
 				return store.DeleteObsolete(ctx, conn, m.Store.ID, obsolete)
@@ -123,7 +127,7 @@ func (m *Monitor) checkAll(ctx context.Context) error {
 				return err
 			}
 		}
-		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
+		m.nextTableCheck = time.Now().Add(max(m.StatusTracker.ScaleInterval(tableCheckInterval), 50*time.Since(start)))
 	}
 	if err := m.StatusTracker.FlushShare.AddSample(ctx, m.conn, m.Activity); err != nil {
 		return err
@@ -154,7 +158,7 @@ func (m *Monitor) countSavedRows(ctx context.Context) error {
 	if rowCount != nil {
 		m.StatusTracker.SavedRowCount.Store(*rowCount)
 	}
-	m.nextSavedRowCount = time.Now().Add(max(tableCheckInterval, 100*time.Since(start)))
+	m.nextSavedRowCount = time.Now().Add(max(m.StatusTracker.ScaleInterval(tableCheckInterval), 100*time.Since(start)))
 	return err
 }
 

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// reportInterval applies while no check succeeds, since each check triggers a report.
-	reportInterval = connection.ConfirmInterval + 50*time.Millisecond
-	ReportTimeout  = 2 * time.Second
+	// reportDelay lets a check trigger the report. A report follows that much later while no check succeeds.
+	reportDelay   = 50 * time.Millisecond
+	ReportTimeout = 2 * time.Second
 )
 
 // RelayClient holds the client of the current relay, and sends it the reports. It is safe for concurrent use.
@@ -44,12 +44,17 @@ func (r *RelayClient) GetClient() *protocol.Client {
 	return r.client
 }
 
+// ScaleInterval applies protocol.ReportReceipt.IntervalFactor.
+func (p *Tracker) ScaleInterval(interval time.Duration) time.Duration {
+	return interval * time.Duration(max(1, p.intervalFactor.Load()))
+}
+
 // SendReports runs until ctx ends. A failure is left to the stream to detect.
 func (r *RelayClient) SendReports(ctx context.Context) {
 	for {
 		select {
 		case <-r.Status.checked:
-		case <-time.After(reportInterval):
+		case <-time.After(r.Status.ScaleInterval(connection.ConfirmInterval) + reportDelay):
 		case <-ctx.Done():
 			return
 		}
@@ -63,6 +68,9 @@ func (r *RelayClient) sendReport(ctx context.Context) {
 	client := r.GetClient()
 	report := r.Status.GetReport()
 	receipt, err := client.SendReport(ctx, report)
+	if err == nil {
+		r.Status.intervalFactor.Store(int64(receipt.IntervalFactor))
+	}
 	if receipt.HasStandby {
 		select {
 		case r.StandbyDetected <- struct{}{}:

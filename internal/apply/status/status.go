@@ -50,6 +50,7 @@ type Tracker struct {
 	IsInheritanceUnchecked atomic.Bool
 	// isRelayStalled reports that the relay of the last receipt receives no WAL.
 	isRelayStalled  atomic.Bool
+	intervalFactor  atomic.Int64
 	SettingsApplied chan struct{} // signals a complete record
 	checked         chan struct{} // signals FinishCheck to SendReports
 
