@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
@@ -18,10 +20,10 @@ import (
 
 func (a *application) newResyncCommand() *cobra.Command {
 	var tables []string
-	var isForced bool
+	var isForced, selectsLost bool
 	var consents store.Confirmations
 	command := &cobra.Command{
-		Use:   "resync NAME",
+		Use:   "resync {NAME | --lost}",
 		Short: "Copy a subscription, or some of its tables, again",
 		Long: `Replace the subscriber's rows with a new copy of the slice, under a new slot.
 
@@ -35,16 +37,36 @@ values of subscriber-only columns, and moves those of retired columns to that ta
 partitions or receives no deletes.
 
 With --table, only those tables are copied, and the slot is kept. The applier performs the copy;
-pgfanout wait awaits it.`,
-		Example: "  pgfanout resync warehouse_1\n  pgfanout resync warehouse_1 --table public.orders",
-		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
-		RunE: a.runOnSubscriber(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
-			if len(tables) > 0 {
-				return resyncTables(ctx, a.console, cfg, subscription, tables)
-			}
-			return resyncSubscription(ctx, a.console, cfg, subscription, isForced, consents)
-		}),
+pgfanout wait awaits it.
+
+With --lost instead of NAME, the command runs for each subscription of the file whose slot is lost,
+and continues after a failure.`,
+		Example:           "  pgfanout resync warehouse_1\n  pgfanout resync warehouse_1 --table public.orders\n  pgfanout resync --lost",
+		ValidArgsFunction: a.completeNames(listSubscriptionNames),
 	}
+	resync := func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
+		if len(tables) > 0 {
+			return resyncTables(ctx, a.console, cfg, subscription, tables)
+		}
+		return resyncSubscription(ctx, a.console, cfg, subscription, isForced, consents)
+	}
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if !selectsLost {
+			return requireName("subscription")(command, arguments)
+		} else if len(arguments) > 0 {
+			return errors.New("expected either --lost or the name of a subscription, received both")
+		}
+		return nil
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !selectsLost {
+			return a.runOnSubscriber(resync)(command, arguments)
+		}
+		return a.runWithConfig(func(ctx context.Context, cfg *config.Config, _ []string) error {
+			return resyncLostSubscriptions(ctx, a.console, cfg, consents)
+		})(command, arguments)
+	}
+	command.Flags().BoolVar(&selectsLost, "lost", false, "copy every subscription whose slot is lost")
 	command.Flags().StringArrayVar(&tables, "table", nil, "copy only `SCHEMA.TABLE`; may be repeated")
 	command.Flags().BoolVar(&isForced, "force", false, "also overwrite a promoted subscriber, which erases the writes since its promotion and removes its write fence")
 	command.Flags().BoolVar(&consents.PairsByKey, "pair-by-key", false, "keep the values of subscriber-only columns with the rows' present keys")
@@ -52,7 +74,42 @@ pgfanout wait awaits it.`,
 	for _, flag := range []string{"force", "pair-by-key", "remove-kept-rows"} {
 		command.MarkFlagsMutuallyExclusive("table", flag)
 	}
+	command.MarkFlagsMutuallyExclusive("lost", "table")
+	command.MarkFlagsMutuallyExclusive("lost", "force")
 	return command
+}
+
+// resyncLostSubscriptions selects the subscriptions once, because the first reset can make a relay start a new change log.
+func resyncLostSubscriptions(ctx context.Context, output console, cfg *config.Config, consents store.Confirmations) error {
+	collector, err := newCollector(cfg, nil)
+	if err != nil {
+		return err
+	}
+	defer collector.Relays.Close()
+	report := collector.Collect(ctx)
+	if !slices.ContainsFunc(report.Relays, func(relay status.Relay) bool { return relay.State != status.RelayUnreachable }) {
+		return fmt.Errorf("find the lost subscriptions: no relay answers: %s", report.Relays[0].Error)
+	}
+	var failures []error
+	lostCount := 0
+	for index := 0; index < len(cfg.Subscriptions) && ctx.Err() == nil; index++ {
+		subscription := &cfg.Subscriptions[index]
+		if report.GetSubscription(subscription.Name).State != protocol.StateLost {
+			continue
+		}
+		lostCount++
+		if err = cfg.RequireSubscriberDSN(subscription); err == nil {
+			err = pinPrimary(ctx, cfg, subscription)
+		}
+		if err == nil {
+			err = resyncSubscription(ctx, output, cfg, subscription, false, consents)
+		}
+		if err != nil {
+			failures = append(failures, fmt.Errorf("pgfanout resync %s: %w", subscription.Name, err))
+		}
+	}
+	output.printf("lost subscriptions: %d; with a new slot: %d\n", lostCount, lostCount-len(failures))
+	return errors.Join(append(failures, ctx.Err())...)
 }
 
 func resyncSubscription(ctx context.Context, output console, cfg *config.Config, subscription *config.Subscription, isForced bool, consents store.Confirmations) error {

@@ -1,7 +1,9 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -17,8 +19,11 @@ const unknown = "-"
 func (r *Report) FormatTable() string {
 	var text strings.Builder
 	rows := [][]string{{"SUBSCRIPTION", "STATE", "APPLIED LSN", "LAG", "DELAY", "TXN/S", "CATCH-UP", "UNTIL CAP", "PREPARED"}}
-	for index := range r.Subscriptions {
-		rows = append(rows, r.Subscriptions[index].formatRow(r.Time))
+	subscriptions := slices.Clone(r.Subscriptions)
+	slices.SortStableFunc(subscriptions, func(a, b Subscription) int { return cmp.Compare(b.GetHealth(), a.GetHealth()) })
+	writeSummary(&text, subscriptions)
+	for index := range subscriptions {
+		rows = append(rows, subscriptions[index].formatRow(r.Time))
 	}
 	if len(r.Subscriptions) > 0 || len(r.ConsumerSlots) == 0 {
 		writeRows(&text, rows)
@@ -51,14 +56,34 @@ func (r *Report) FormatTable() string {
 		}
 	}
 	r.writeOtherReleases(&text)
-	for index := range r.Subscriptions {
-		r.Subscriptions[index].writeProblem(&text, r.Time)
-		r.Subscriptions[index].writeFlushLimit(&text)
-		r.Subscriptions[index].writeSavedRows(&text)
-		r.Subscriptions[index].writeAppliers(&text)
+	for index := range subscriptions {
+		subscriptions[index].writeProblem(&text, r.Time)
+		subscriptions[index].writeFlushLimit(&text)
+		subscriptions[index].writeSavedRows(&text)
+		subscriptions[index].writeAppliers(&text)
 	}
 	r.writeConsumerProblems(&text)
 	return text.String()
+}
+
+// writeSummary counts several subscriptions by state, in the order of their first occurrence.
+func writeSummary(text *strings.Builder, subscriptions []Subscription) {
+	if len(subscriptions) < 2 {
+		return
+	}
+	var states []protocol.State
+	counts := map[protocol.State]int{}
+	for index := range subscriptions {
+		state := subscriptions[index].State
+		if counts[state]++; counts[state] == 1 {
+			states = append(states, state)
+		}
+	}
+	parts := make([]string, len(states))
+	for index, state := range states {
+		parts[index] = fmt.Sprintf("%d %s", counts[state], state)
+	}
+	fmt.Fprintf(text, "%d subscriptions: %s\n\n", len(subscriptions), strings.Join(parts, ", "))
 }
 
 func writeRows(text *strings.Builder, rows [][]string) {
