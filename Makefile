@@ -10,7 +10,7 @@ build:
 
 test: build
 	scripts/install-postgres 15 16 17 18
-	-scripts/install-programs pgbouncer pgbackrest # if this fails, so do only the tests that need them
+	-scripts/install-programs pgbouncer pgbackrest prometheus # if this fails, so do only the tests that need them
 	-scripts/install-clients # likewise
 	scripts/run-tests $(TEST_FLAGS)
 
