@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -206,7 +207,11 @@ func (a *applier) runSessions(ctx context.Context) error {
 		} else if loss.recordLoss(a.statusTracker.GetReport().Generation, time.Now()) > lostTimeout {
 			return fmt.Errorf("%w: %s", sessionerror.ErrLost, current.Text)
 		}
-		if task.Sleep(ctx, retries.getDelay()) != nil {
+		delay := retries.getDelay()
+		if current.State == protocol.StateDisconnected && !retries.isLooping() {
+			delay += rand.N(a.statusTracker.ScaleInterval(delay) - delay + 1) // spreads the sessions of a fleet that has failed at once
+		}
+		if task.Sleep(ctx, delay) != nil {
 			return nil
 		}
 	}
@@ -228,6 +233,7 @@ func (l *lossTimer) recordLoss(generation protocol.Generation, now time.Time) ti
 
 // recordFailure reports and logs the error of the session that began at StartTime.
 func (a *applier) recordFailure(err error, startTime time.Time, retries *retryPolicy) *sessionerror.Reported {
+	a.statusTracker.NeedsCopyTurn.Store(false)
 	outcome := a.statusTracker.GetSessionOutcome()
 	outcome.State = sessionerror.Classify(err)
 	outcome.Text = sessionerror.GetRootCause(err).Error()

@@ -21,12 +21,10 @@ func (a *applier) isNextRelayAhead(ctx context.Context) bool {
 	if len(relays) < 2 || a.statusTracker.IsCopying() {
 		return false
 	}
-	identity := credential.Identity{Role: credential.RoleSubscription, Name: a.subscription.Name}
-	client, err := protocol.NewClient(a.config, &relays[(a.relayIndex+1)%len(relays)], identity)
+	client, err := a.clients.GetClient(a.config, &relays[(a.relayIndex+1)%len(relays)])
 	if err != nil {
 		return false
 	}
-	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, nextRelayTimeout)
 	defer cancel()
 	status, err := client.GetStatus(ctx)

@@ -169,6 +169,8 @@ type Report struct {
 	CopyRate
 	// Check is nil if the sender has not checked the subscriber.
 	Check *StateCheck `json:"check"`
+	// NeedsCopyTurn requests or keeps a turn in the queue of first copies.
+	NeedsCopyTurn bool `json:"needs_copy_turn,omitzero"`
 }
 
 // RelayTime is a reading of one relay's clock, in nanoseconds.
@@ -184,6 +186,9 @@ type StateCheck struct {
 	HasPendingCopy bool `json:"pending_copy"`
 }
 
+// MaxFirstCopyCount limits the first copies that run on one relay, which reads no more ranges at once.
+const MaxFirstCopyCount = 24
+
 // ReportReceipt is the relay's answer to a Report.
 type ReportReceipt struct {
 	Time RelayTime `json:"time,string"`
@@ -191,6 +196,8 @@ type ReportReceipt struct {
 	RelayStall string `json:"relay_stall,omitzero"`
 	// HasStandby reports that a standby applier waits for the subscription's lease.
 	HasStandby bool `json:"has_standby,omitzero"`
+	// CopyQueuePosition answers Report.NeedsCopyTurn. It is 0 if the copy may run.
+	CopyQueuePosition int `json:"copy_queue_position,omitzero"`
 	// IntervalFactor, if it is above 1, multiplies the intervals of the applier's periodic checks and reports.
 	IntervalFactor int `json:"interval_factor,omitzero"`
 	// PreviewXIDs lists large transactions that are open on the publisher, oldest first; see Client.OpenPreview.

@@ -37,12 +37,12 @@ func (a authenticator) authenticateRequest(request *http.Request) (caller, error
 	if conn.isLocal {
 		return caller{isLocal: true}, nil
 	}
-	identity, err := a.verifyCredential(request.TLS, &conn.listener.revocations)
+	identity, err := a.verifyCredential(request.TLS)
 	if err != nil {
 		return caller{}, protocol.NewError(protocol.CodeForbidden, "%v", err)
 	}
 	conn.certificate.Store(request.TLS.PeerCertificates[0])
-	if err := conn.assignClient(identity.String()); err != nil {
+	if err := conn.assignClient(identity.String(), maxConnectionsPerClient); err != nil {
 		return caller{}, err
 	}
 	switch identity.Role {
@@ -57,12 +57,12 @@ func (a authenticator) authenticateRequest(request *http.Request) (caller, error
 	return caller{identity: identity}, err
 }
 
-func (a authenticator) verifyCredential(state *tls.ConnectionState, cache *credential.RevocationCache) (credential.Identity, error) {
+func (a authenticator) verifyCredential(state *tls.ConnectionState) (credential.Identity, error) {
 	identity, err := credential.GetPeerIdentity(state)
 	if err != nil {
 		return identity, fmt.Errorf("%w; run as the relay's user, or use a credential from `pgfanout credentials`", err)
 	}
-	revocations, err := cache.ReadRevocations(a.config.getConfig().CredentialsDirectory)
+	revocations, err := credential.ReadSharedRevocations(a.config.getConfig().CredentialsDirectory)
 	if err != nil {
 		return identity, err
 	}

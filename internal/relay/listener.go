@@ -22,13 +22,15 @@ const (
 	// maxConnectionsPerClient limits the connections of one credential, and the connections from one
 	// IP address that have not yet sent an authenticated request. Neither can then use up the total.
 	maxConnectionsPerClient = 64
+	// handshakesPerSubscription raises the limit of an address, from which all appliers may reconnect at once, up to a quarter of the total.
+	handshakesPerSubscription = 4
 )
 
 // listener adds TLS where it is required and limits the connections.
 type listener struct {
 	net.Listener
-	tlsConfig   *tls.Config // nil without a credentials_directory
-	revocations credential.RevocationCache
+	tlsConfig *tls.Config // nil without a credentials_directory
+	config    *configWatcher
 
 	mutex       sync.Mutex // guards the fields below and each connection's client
 	connections map[*countedConn]bool
@@ -44,7 +46,8 @@ type countedConn struct {
 	certificate atomic.Pointer[x509.Certificate] // nil before the first authenticated request
 }
 
-func newListener(cfg *config.Config, settings *config.Relay) (*listener, error) {
+func newListener(watcher *configWatcher, settings *config.Relay) (*listener, error) {
+	cfg := watcher.getConfig()
 	// Only a loopback relay without a credentials_directory trusts its own user and root, who may run a forwarder for others.
 	tlsConfig, err := credential.LoadServerTLS(cfg, settings.Name)
 	if err != nil && (cfg.CredentialsDirectory != "" || !config.IsLoopbackAddress(settings.Address) || !config.IsLoopbackAddress(settings.ListenAddress)) {
@@ -55,7 +58,7 @@ func newListener(cfg *config.Config, settings *config.Relay) (*listener, error) 
 		return nil, fmt.Errorf("listen on the address of relay %s: %w", settings.Name, err)
 	}
 	return &listener{
-		Listener: socket, tlsConfig: tlsConfig,
+		Listener: socket, tlsConfig: tlsConfig, config: watcher,
 		connections: map[*countedConn]bool{}, clientCount: map[string]int{},
 	}, nil
 }
@@ -75,7 +78,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		l.mutex.Unlock()
 		remoteHost, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
 		switch {
-		case !isAdmitted || !isLocal && counted.assignClient("address "+remoteHost) != nil:
+		case !isAdmitted || !isLocal && counted.assignClient("address "+remoteHost, l.getAddressLimit()) != nil:
 			_ = counted.Close()
 		case l.tlsConfig == nil:
 			return counted, nil
@@ -85,12 +88,16 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 }
 
+func (l *listener) getAddressLimit() int {
+	return min(max(maxConnectionsPerClient, handshakesPerSubscription*len(l.config.getConfig().Subscriptions)), maxConnectionCount/4)
+}
+
 // closeRevokedConnections ends the streams of the credentials that were revoked after their request.
 func (l *listener) closeRevokedConnections(credentialsDirectory string) error {
 	if l.tlsConfig == nil {
 		return nil
 	}
-	revocations, err := l.revocations.ReadRevocations(credentialsDirectory)
+	revocations, err := credential.ReadSharedRevocations(credentialsDirectory)
 	if err != nil {
 		return err
 	}
@@ -106,15 +113,15 @@ func (l *listener) closeRevokedConnections(credentialsDirectory string) error {
 }
 
 // assignClient counts the connection for client instead of its previous client.
-func (c *countedConn) assignClient(client string) error {
+func (c *countedConn) assignClient(client string, limit int) error {
 	l := c.listener
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if c.client == client || !l.connections[c] {
 		return nil
 	}
-	if l.clientCount[client] >= maxConnectionsPerClient {
-		return protocol.NewError(protocol.CodeUnavailable, "%s already has %d connections to this relay", client, maxConnectionsPerClient)
+	if l.clientCount[client] >= limit {
+		return protocol.NewError(protocol.CodeUnavailable, "%s already has %d connections to this relay", client, limit)
 	}
 	c.releaseClient()
 	c.client = client

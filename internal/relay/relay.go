@@ -156,7 +156,7 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	}
 	defer func() { _ = lock.Close() }()
 	startConfig := r.config.getConfig()
-	listener, err := newListener(startConfig, &r.settings)
+	listener, err := newListener(r.config, &r.settings)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/protocol/credential"
 	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/copyqueue"
 	"pgfanout/internal/relay/transfer"
 )
 
@@ -35,6 +36,7 @@ type server struct {
 	authenticator authenticator
 	administrator slotAdministrator
 	primaries     primaryRegistry
+	copyQueue     copyqueue.Queue
 }
 
 func newServer(r *relay) *server {
@@ -155,6 +157,11 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request,
 	receipt.IntervalFactor = getIntervalFactor(len(s.config.getConfig().Subscriptions))
 	if _, err := s.config.getConfig().GetSubscription(report.Subscription); err == nil {
 		receipt.HasStandby = s.appliers.RecordReport(&report, time.Now())
+		if report.NeedsCopyTurn {
+			receipt.CopyQueuePosition = s.copyQueue.RequestTurn(report.Subscription, time.Now())
+		} else {
+			s.copyQueue.EndTurn(report.Subscription)
+		}
 	}
 	protocol.WriteResponse(writer, receipt, convertLostError(s.administrator.acceptReport(request.Context(), report)))
 	return nil

@@ -58,11 +58,12 @@ func (r *RelayClient) SendReports(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		r.sendReport(ctx)
+		_, _ = r.SendReport(ctx)
 	}
 }
 
-func (r *RelayClient) sendReport(ctx context.Context) {
+// SendReport sends the current report, and records the receipt.
+func (r *RelayClient) SendReport(ctx context.Context) (protocol.ReportReceipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, ReportTimeout)
 	defer cancel()
 	client := r.GetClient()
@@ -90,4 +91,5 @@ func (r *RelayClient) sendReport(ctx context.Context) {
 		r.Status.recordReceipt(report.Generation, receipt.Time, err)
 		r.Status.isRelayStalled.Store(receipt.RelayStall != "")
 	}
+	return receipt, err
 }

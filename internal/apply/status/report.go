@@ -49,7 +49,11 @@ func (p *Tracker) GetReport() protocol.Report {
 	if p.timeline != 0 {
 		report.Check.After = min(report.Check.After, p.checkTimes.hostsCheckedAfter)
 	}
-	switch current := p.getProblem(); {
+	report.NeedsCopyTurn = p.NeedsCopyTurn.Load()
+	switch current, position := p.getProblem(), p.CopyQueuePosition.Load(); {
+	case position > 0 && (current == nil || current.State == protocol.StateDisconnected):
+		report.State = protocol.StateCopying
+		report.Error = fmt.Sprintf("the first copy is at position %d of its relay's queue", position)
 	case current != nil:
 		report.State = current.State
 		report.Error = current.Text

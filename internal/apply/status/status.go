@@ -49,10 +49,13 @@ type Tracker struct {
 	// IsInheritanceUnchecked keeps a wait from succeeding before session.checkInheritance has.
 	IsInheritanceUnchecked atomic.Bool
 	// isRelayStalled reports that the relay of the last receipt receives no WAL.
-	isRelayStalled  atomic.Bool
-	intervalFactor  atomic.Int64
-	SettingsApplied chan struct{} // signals a complete record
-	checked         chan struct{} // signals FinishCheck to SendReports
+	isRelayStalled atomic.Bool
+	intervalFactor atomic.Int64
+	// These mirror the fields of protocol.Report and protocol.ReportReceipt.
+	NeedsCopyTurn     atomic.Bool
+	CopyQueuePosition atomic.Int64
+	SettingsApplied   chan struct{} // signals a complete record
+	checked           chan struct{} // signals FinishCheck to SendReports
 
 	mutex       sync.Mutex
 	info        protocol.StreamInfo

@@ -3,8 +3,9 @@ package status
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"pgfanout/internal/apply/admin"
 	"pgfanout/internal/cli/relayset"
@@ -14,7 +15,11 @@ import (
 	"pgfanout/internal/publisher"
 )
 
-const subscriberTimeout = 2 * time.Second
+const (
+	subscriberTimeout = 2 * time.Second
+	// maxSubscriberCount limits the subscribers that AddSubscriberStates reads at once.
+	maxSubscriberCount = 64
+)
 
 // Collector builds reports.
 type Collector struct {
@@ -57,21 +62,25 @@ func (c *Collector) Collect(ctx context.Context) *Report {
 // AddSubscriberStates completes each subscription that is lost or has no slot from its subscriber, because its
 // applier has exited: the prepared transactions, and whether it was promoted. If that fails, the report remains.
 func (c *Collector) AddSubscriberStates(ctx context.Context, report *Report) {
-	var group sync.WaitGroup
+	ctx, cancel := context.WithTimeout(ctx, subscriberTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxSubscriberCount)
 	for index := range report.Subscriptions {
-		group.Go(func() { c.addSubscriberState(ctx, &report.Subscriptions[index]) })
+		group.Go(func() error {
+			c.addSubscriberState(ctx, &report.Subscriptions[index])
+			return nil
+		})
 	}
-	group.Wait()
+	_ = group.Wait()
 }
 
 func (c *Collector) addSubscriberState(ctx context.Context, subscription *Subscription) {
 	configured, err := c.Config.GetSubscription(subscription.Name)
-	hasEnded := subscription.State == protocol.StateLost || subscription.view.SlotStatus != nil && subscription.Generation == 0
+	hasEnded := subscription.State == protocol.StateLost || subscription.view.SlotStatus != nil && subscription.Generation == 0 && subscription.State != protocol.StateCopying
 	if err != nil || !hasEnded || config.CheckDSN(configured.DSN) != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, subscriberTimeout)
-	defer cancel()
 	progress, err := admin.ReadProgress(ctx, configured)
 	if failure.HasCode(err, failure.CodePromoted) {
 		subscription.Failure = failure.FromError(err, failure.CodePromoted)

@@ -47,7 +47,7 @@ func LoadClientTLS(cfg *config.Config, identity Identity) (*tls.Config, error) {
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
 		RootCAs: authorities, ServerName: relayServerName,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			revocations, err := ReadRevocations(cfg.CredentialsDirectory)
+			revocations, err := ReadSharedRevocations(cfg.CredentialsDirectory)
 			if err != nil {
 				return err
 			}

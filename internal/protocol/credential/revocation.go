@@ -38,15 +38,18 @@ type Revocations struct {
 
 // ReadRevocations reads the file in directory. An absent file revokes nothing.
 func ReadRevocations(directory string) (*Revocations, error) {
-	return new(RevocationCache).ReadRevocations(directory)
+	return readRevocations(new(filecache.Cache[*Revocations]), directory)
 }
 
-// RevocationCache parses the file only after a change. It is safe for concurrent use.
-type RevocationCache struct{ file filecache.Cache[*Revocations] }
+var sharedRevocations filecache.Cache[*Revocations]
 
-// ReadRevocations is the function of that name, but its callers share the result.
-func (c *RevocationCache) ReadRevocations(directory string) (*Revocations, error) {
-	revocations, err := c.file.Load(filepath.Join(directory, RevocationsFileName), parseRevocations)
+// ReadSharedRevocations is ReadRevocations that parses the file only after a change. The result must not be modified.
+func ReadSharedRevocations(directory string) (*Revocations, error) {
+	return readRevocations(&sharedRevocations, directory)
+}
+
+func readRevocations(cache *filecache.Cache[*Revocations], directory string) (*Revocations, error) {
+	revocations, err := cache.Load(filepath.Join(directory, RevocationsFileName), parseRevocations)
 	if errors.Is(err, fs.ErrNotExist) {
 		return newRevocations(), nil
 	}

@@ -82,9 +82,9 @@ func (p Peer) CanSupplyData(bootstrapID int64, primary pg.Incarnation) bool {
 
 // FindSlot returns the peer's view of one generation of a slot, or zero.
 func (p Peer) FindSlot(name string, generation int64) protocol.SlotStatus {
-	for _, current := range p.Slots {
-		if current.Name == name && int64(current.Generation) == generation {
-			return current
+	for index := range p.Slots {
+		if current := &p.Slots[index]; current.Name == name && int64(current.Generation) == generation {
+			return *current
 		}
 	}
 	return protocol.SlotStatus{}

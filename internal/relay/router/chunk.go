@@ -7,7 +7,6 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
-	"time"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
@@ -106,7 +105,7 @@ func (c *chunk) getColumnIndex(group *rowGroup, column int) *columnIndex {
 	}
 	index := &columnIndex{hashedEntries: make([]uint64, 0, len(group.offsets))}
 	for position, offset := range group.offsets {
-		message, _, _ := entry.CutMessage(c.messages[offset:]) // addMessages has cut it before
+		message, _, _ := entry.CutMessage(c.messages[offset:]) // readMessages has cut it before
 		row, err := entry.ParseRow(message)
 		if err != nil {
 			index.undecided = append(index.undecided, group.entries[position]) // the filter reports the error
@@ -155,29 +154,12 @@ func newChunkBuilder(startLSN pg.LSN) *chunkBuilder {
 	return &chunkBuilder{chunk: &chunk{startLSN: startLSN, endLSN: startLSN}, groupsByKey: map[groupKey]*rowGroup{}}
 }
 
-// readEntries waits for an entry, and then reads until deadline or until the chunk is full.
-func (b *chunkBuilder) readEntries(ctx context.Context, reader *changelog.Reader, deadline time.Time) error {
-	deadlineCtx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	for len(b.entries) == 0 || len(b.messages) < maxChunkSize {
-		readCtx := deadlineCtx
-		if len(b.entries) == 0 {
-			readCtx = ctx
-		}
-		messages, err := reader.Next(readCtx)
-		if errors.Is(err, context.DeadlineExceeded) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err := b.addMessages(messages); err != nil {
-			return err
-		}
+// readMessages adds the next result of reader.
+func (b *chunkBuilder) readMessages(ctx context.Context, reader *changelog.Reader) error {
+	messages, err := reader.Next(ctx)
+	if err != nil {
+		return err
 	}
-	return nil
-}
-
-func (b *chunkBuilder) addMessages(messages []byte) error {
 	return entry.ForEachMessage(messages, func(message entry.Message) error {
 		entrySize := len(b.messages) - b.startOffset
 		if entrySize+len(message) > maxChunkSize {

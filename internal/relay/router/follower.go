@@ -34,10 +34,10 @@ func (r *Router) NewFollower(log *changelog.Log, filter *publication.Filter) *Fo
 func (f *Follower) Close() { f.router.releaseFeed(f.feed) }
 
 // ReadEntries passes the selected entries after position to process, which must pass them to the filter before it
-// returns. The filter must have all Table messages in force at position. finishChunk follows each chunk.
+// returns. The filter must have all Table messages in force at position. onIdle precedes each wait for a chunk.
 //
 // It returns the position after which the feed lacks an entry. If hasRead is false, it has called neither function.
-func (f *Follower) ReadEntries(ctx context.Context, position pg.LSN, process func(messages []byte) error, finishChunk func(position pg.LSN) error) (_ pg.LSN, hasRead bool, _ error) {
+func (f *Follower) ReadEntries(ctx context.Context, position pg.LSN, process func(messages []byte) error, onIdle func(position pg.LSN) error) (_ pg.LSN, hasRead bool, _ error) {
 	sequence, isFound := f.feed.findSequence(position)
 	for ; isFound; sequence++ {
 		next, err := f.feed.waitForChunk(ctx, sequence)
@@ -55,7 +55,10 @@ func (f *Follower) ReadEntries(ctx context.Context, position pg.LSN, process fun
 			return position, true, err
 		}
 		position, hasRead = next.endLSN, true
-		if err := finishChunk(position); err != nil {
+		if f.feed.hasChunk(sequence + 1) {
+			continue
+		}
+		if err := onIdle(position); err != nil {
 			return position, true, err
 		}
 	}

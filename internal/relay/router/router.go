@@ -26,9 +26,9 @@ import (
 const (
 	// maxFeedSize limits the memory of the chunks. It covers the seconds by which the appliers of a lost relay are behind.
 	maxFeedSize = 64 << 20
-	// chunkIntervalPerFollower, times the number of followers, separates chunks that are not full. It limits the
-	// wake-ups and network writes of all streams to 20,000 a second.
-	chunkIntervalPerFollower = 50 * time.Microsecond
+	// intervalPerFollower, times the number of followers, separates their wake-ups. It limits the network writes of all
+	// streams, and so the commits of their appliers, to 5,000 a second.
+	intervalPerFollower = 200 * time.Microsecond
 	// restartDelay separates the readers of a feed.
 	restartDelay = 10 * time.Millisecond
 )
@@ -51,7 +51,7 @@ type feed struct {
 	firstSequence int // of chunks[0]
 	size          int
 	isReading     bool          // another chunk will follow the last one
-	changed       chan struct{} // closed and replaced when chunks or isReading changes
+	changed       chan struct{} // closed and replaced by update
 }
 
 func (r *Router) acquireFeed(log *changelog.Log) *feed {
@@ -122,20 +122,41 @@ func (f *feed) readChunks(ctx context.Context) error {
 	reader.SetLargeBlockHook(func(int) error { return errUnroutable })
 	for err == nil {
 		f.appendChunk(builder.cutChunk())
-		interval := time.Duration(f.addFollowers(0)) * chunkIntervalPerFollower
-		err = builder.readEntries(ctx, reader, time.Now().Add(interval))
+		f.update(func() { f.isReading = true })
+		deadline := time.Now().Add(time.Duration(f.addFollowers(0)) * intervalPerFollower)
+		for err == nil && len(builder.entries) == 0 {
+			err = builder.readMessages(ctx, reader)
+		}
+		if err == nil {
+			err = f.readUntil(ctx, deadline, reader, builder)
+		}
 	}
 	f.appendChunk(builder.cutChunk())
 	return err
 }
 
+// readUntil appends the chunks that become full before deadline.
+func (f *feed) readUntil(ctx context.Context, deadline time.Time, reader *changelog.Reader, builder *chunkBuilder) (err error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	for ; err == nil; err = builder.readMessages(ctx, reader) {
+		if builder.startOffset >= maxChunkSize {
+			f.appendChunk(builder.cutChunk())
+		}
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil
+	}
+	return err
+}
+
+// appendChunk wakes no follower.
 func (f *feed) appendChunk(next *chunk) {
-	f.update(func() {
-		f.chunks = append(f.chunks, next)
-		f.size += next.getSize()
-		f.isReading = true
-		f.evictChunks(maxFeedSize)
-	})
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.chunks = append(f.chunks, next)
+	f.size += next.getSize()
+	f.evictChunks(maxFeedSize)
 }
 
 // update calls change under the mutex, and wakes the followers.
@@ -166,6 +187,12 @@ func (f *feed) findSequence(position pg.LSN) (sequence int, isFound bool) {
 		return f.firstSequence + index, f.isReading
 	}
 	return f.firstSequence + index, f.chunks[index].startLSN <= position
+}
+
+func (f *feed) hasChunk(sequence int) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return sequence < f.firstSequence+len(f.chunks)
 }
 
 // waitForChunk returns nil if the chunk was evicted, or if the feed has stopped before it.

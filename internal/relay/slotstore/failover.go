@@ -41,13 +41,14 @@ func (c *localCopy) updateAnchors(isNewIncarnation bool) {
 	if isNewIncarnation {
 		maps.Copy(c.UncheckedAnchors, c.Anchors)
 	}
+	findCurrent := newSlotFinder(c.Slots)
 	isObsolete := func(name string, confirmed ConfirmedAnchor) bool {
-		current := findSlot(c.Slots, name)
+		current := findCurrent(name)
 		return current.Generation != confirmed.Generation || !current.IsRetainingLog()
 	}
 	maps.DeleteFunc(c.Anchors, isObsolete)
 	maps.DeleteFunc(c.UncheckedAnchors, func(name string, confirmed ConfirmedAnchor) bool {
-		return isObsolete(name, confirmed) || findSlot(c.Slots, name).ConfirmedLSN >= confirmed.Anchor.LSN
+		return isObsolete(name, confirmed) || findCurrent(name).ConfirmedLSN >= confirmed.Anchor.LSN
 	})
 }
 
@@ -62,7 +63,8 @@ func (c *localCopy) updateDroppedNames(previous *localCopy) {
 			names = append(names, current.Name)
 		}
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return findSlot(c.Slots, name).Generation != 0 })
+	findCurrent := newSlotFinder(c.Slots)
+	names = slices.DeleteFunc(names, func(name string) bool { return findCurrent(name).Generation != 0 })
 	c.DroppedNames = names[max(0, len(names)-maxDroppedNameCount):]
 }
 

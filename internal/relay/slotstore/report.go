@@ -47,8 +47,9 @@ func (s *Store) HasAdmission(name string) bool {
 // revokeAdmissions ends the admissions to slots that have been replaced, or that a failover has returned
 // to their copy. It requires the mutex.
 func (s *Store) revokeAdmissions(previousSlots, slots []slot.Slot) {
+	findCurrent := newSlotFinder(slots)
 	for _, previous := range previousSlots {
-		current := findSlot(slots, previous.Name)
+		current := findCurrent(previous.Name)
 		if current.Generation != previous.Generation || (current.State == slot.StateCopying && previous.State != slot.StateCopying) {
 			delete(s.admissions, previous.Name)
 			delete(s.local.Anchors, previous.Name)

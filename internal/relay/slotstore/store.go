@@ -91,10 +91,26 @@ func (s *Store) ListSlots() []slot.Slot {
 func (s *Store) GetSlot(name string) slot.Slot { return findSlot(s.ListSlots(), name) }
 
 func findSlot(slots []slot.Slot, name string) slot.Slot {
-	if index := slices.IndexFunc(slots, func(candidate slot.Slot) bool { return candidate.Name == name }); index >= 0 {
-		return slots[index]
+	for index := range slots { // slices.IndexFunc would copy each slot
+		if slots[index].Name == name {
+			return slots[index]
+		}
 	}
 	return slot.Slot{Name: name}
+}
+
+// newSlotFinder returns findSlot for many names.
+func newSlotFinder(slots []slot.Slot) func(name string) slot.Slot {
+	indexes := make(map[string]int, len(slots))
+	for index := range slots {
+		indexes[slots[index].Name] = index
+	}
+	return func(name string) slot.Slot {
+		if index, isFound := indexes[name]; isFound {
+			return slots[index]
+		}
+		return slot.Slot{Name: name}
+	}
 }
 
 // Update reads a slot from the table and durably replaces it with the result of transition, which is
@@ -255,8 +271,9 @@ func (s *Store) replaceLocalCopy(primary hosts.Primary, slots, former []slot.Slo
 	s.local.updateDroppedNames(&previous)
 	s.revokeAdmissions(previous.Slots, slots)
 	s.mutex.Unlock()
+	findPrevious := newSlotFinder(previous.Slots)
 	for _, current := range slots {
-		known := findSlot(previous.Slots, current.Name)
+		known := findPrevious(current.Name)
 		if known.Generation != 0 && known.Generation != current.Generation {
 			s.logger.Info("slot is replaced", "subscription", current.Name, "generation", current.Generation, "previous_generation", known.Generation)
 		}

@@ -90,17 +90,20 @@ func (f *logFollower) readRouted(ctx context.Context, follower *router.Follower)
 		return err
 	}
 	f.output.isActive = true
-	position, hasRead, err := follower.ReadEntries(ctx, f.source.position, f.input, func(position pg.LSN) error {
+	flushOutput := func(position pg.LSN) error {
 		if err := f.output.flush(); err != nil {
 			return err
 		}
 		return f.guard.checkPosition(ctx, f.filter, position)
-	})
+	}
+	position, hasRead, err := follower.ReadEntries(ctx, f.source.position, f.input, flushOutput)
 	f.output.isActive = false
 	if err != nil {
 		return errors.Join(err, f.output.flush()) // the entries before the error
 	} else if !hasRead {
 		return nil
+	} else if err := flushOutput(position); err != nil {
+		return err
 	}
 	reopened, err := OpenCursor(ctx, f.log, position)
 	if err != nil {
