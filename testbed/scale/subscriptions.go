@@ -141,7 +141,7 @@ func (f *fleet) recordDuration(name string, limitSeconds float64, action func() 
 // waitUntilAllApplied is Topology.WaitUntilApplied with progress lines, and without a timeout of its own.
 func (f *fleet) waitUntilAllApplied(ctx context.Context) error {
 	lsn, err := f.MarkPosition(ctx)
-	for logTime := time.Now(); err == nil; err = task.Sleep(ctx, 200*time.Millisecond) {
+	for logTime := time.Now(); err == nil; err = task.Sleep(ctx, 500*time.Millisecond) {
 		status, statusErr := f.GetStatus(ctx)
 		if statusErr != nil {
 			return statusErr

@@ -77,7 +77,8 @@ func (c *Collector) AddSubscriberStates(ctx context.Context, report *Report) {
 
 func (c *Collector) addSubscriberState(ctx context.Context, subscription *Subscription) {
 	configured, err := c.Config.GetSubscription(subscription.Name)
-	hasEnded := subscription.State == protocol.StateLost || subscription.view.SlotStatus != nil && subscription.Generation == 0 && subscription.State != protocol.StateCopying
+	view := subscription.view
+	hasEnded := subscription.State == protocol.StateLost || view.SlotStatus != nil && subscription.Generation == 0 && !view.isApplierStarting()
 	if err != nil || !hasEnded || config.CheckDSN(configured.DSN) != nil {
 		return
 	}

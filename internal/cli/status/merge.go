@@ -44,6 +44,11 @@ func (s relaySlot) hasAdmittedApplier() bool {
 	return s.State != protocol.StateDisconnected && s.Report.ConfirmedLSN != 0
 }
 
+// isApplierStarting reports whether the applier is connecting, or waits for the turn of its first copy.
+func (s relaySlot) isApplierStarting() bool {
+	return s.Report != nil && s.ReportAge <= maxConnectingReportAge && s.Report.NeedsCopyTurn
+}
+
 // mergeStatuses builds a report from one status for each relay of cfg.
 func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Time) *Report {
 	report := &Report{Time: now, Subscriptions: []Subscription{}}
