@@ -202,7 +202,7 @@ func (r *recordedStream) recordMessages(ctx context.Context, messages []byte) er
 }
 
 // createBusyLog returns a log with so many readers that its streams use their router.
-func createBusyLog(t *testing.T, state *schema.State) *changelog.Log {
+func createBusyLog(t testing.TB, state *schema.State) *changelog.Log {
 	t.Helper()
 	log, err := changelog.Create(vfstest.NewMemory(), "log", pg.Position{SystemID: 1, Timeline: 1, LSN: 1}, state, changelog.Options{})
 	if err != nil {
