@@ -1,0 +1,40 @@
+# Routing by the constants of row filters
+
+## Problem
+
+Each stream read the whole change log, and parsed and filtered every commit. An earlier measurement of 10f5c061 with 1,000 protocol clients gave 342 µs
+for each commit, which is 14 cores at 40,000 txn/s. That measurement was not repeated; `BenchmarkThousandStreams/filtered` shows the same product of streams and commits.
+
+## Options
+
+Only the last one was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| A dispatcher that pushes rows into a queue for each stream | It needs a copy of each filter's state, which DDL changes at another moment in each stream, and a slow subscriber needs an unbounded queue. |
+| An index for each block of the log, with each stream keeping its reader | Each stream still copies every byte (6 GB/s at 1,000 streams), and wakes at every append. |
+| Evaluating each filter once for each distinct value of a chunk | It covers every filter on one column, but a chunk has about as many distinct values as there are streams. |
+| **Shared chunks, from which each stream pulls by its own constants** | |
+
+## Why the stream is the same
+
+The router produces no output. It withholds from the unchanged filter only Commit entries that consist of rows which the filter's *existing* route provably rejects
+without a side effect. A table without a route, NULL, an unchanged TOAST value, a rule with an error and any other message select the entry. When the filter discards its routes,
+the rest of the chunk is selected again. `a AND depot = 1` is routed only if `a` cannot fail, because a failure is part of the stream.
+Heartbeats, `IsResolved` and repeated Table messages already depended on timing.
+
+`TestRoutedStreamsEqualFilteredStreams` compares the bytes for random filters, rows, prepared transactions and changes of the publications. Five mutations each made it fail:
+no entries for NULL, no old tuple of an UPDATE, no invalidation after DDL, no check for a gap between chunks, and an AND with a fallible first operand.
+With the threshold of 32 readers removed, 42 scenarios of row filters passed. The test has no partitioned table, and does not make a stream fall behind the 64 MiB of chunks.
+
+## Costs
+
+- Up to 32 readers nothing is routed, so the 14 streams of freight keep their path and their latency.
+- Followers wake every 0.2 ms times their number. The first version used 0.05 ms; 70 appliers then took 3% of a core each at 43 txn/s, because each committed every transaction alone.
+- Prepare entries and verdicts reach every stream.
+- An entry above 256 KiB makes every stream open a reader of its own for a moment.
+
+## Not done
+
+A small slice passes a backlog no faster than before. With a thousandth of the rows, nearly every block has a match, so a summary for each block would skip nothing.
+Ten times the rate needs blocks that are decompressed and indexed in parallel, or an index that is stored with the log.
