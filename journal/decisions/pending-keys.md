@@ -46,4 +46,4 @@ Other mistakes:
 ## What it costs
 
 The copy takes longer, because one backend inserts into an indexed table, where a swap or a rebuild built the indexes afterwards. The open transaction prevents pruning for that time.
-[Performance](../../docs/performance.md#copies) has the figures.
+In the run of the first version, the added table took 257 s, and the widened filter 336 s.
