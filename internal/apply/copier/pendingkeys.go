@@ -282,8 +282,8 @@ func (p *preinstallation) startTable(table *preinstalledTable, progress *Progres
 	if table.files, err = p.readFiles(p.ctx, table); err != nil {
 		return err
 	}
-	var storedRowCount int64
-	if err = p.queryValue(p.ctx, "SELECT "+merge.ConfineCount("SELECT pg_catalog.count(*) FROM "+merge.GetSQLName()), &storedRowCount); err != nil {
+	storedRowCount, err := p.countRows(merge.Table)
+	if err != nil {
 		return err
 	}
 	if table.isAdded && storedRowCount > 0 {
@@ -309,6 +309,17 @@ func (p *preinstallation) startTable(table *preinstalledTable, progress *Progres
 		_, err = p.conn.Exec(p.ctx, getAnalyzeSQL(merge.Source.Name))
 	}
 	return err
+}
+
+// countRows permits a sequential scan. With a writer's settings, an index scan would read the table in random order.
+func (p *preinstallation) countRows(table *target.Table) (rowCount int64, err error) {
+	if _, err = p.conn.Exec(p.ctx, "SET LOCAL enable_seqscan = on"); err == nil {
+		err = p.queryValue(p.ctx, "SELECT "+table.ConfineCount("SELECT pg_catalog.count(*) FROM "+table.GetSQLName()), &rowCount)
+	}
+	if err == nil {
+		_, err = p.conn.Exec(p.ctx, "SET LOCAL enable_seqscan = off")
+	}
+	return rowCount, err
 }
 
 // insertRows inserts the staged rows whose keys the table lacks.
