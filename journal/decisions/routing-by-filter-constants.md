@@ -25,7 +25,7 @@ Heartbeats, `IsResolved` and repeated Table messages already depended on timing.
 
 `TestRoutedStreamsEqualFilteredStreams` compares the bytes for random filters, rows, prepared transactions and changes of the publications. Five mutations each made it fail:
 no entries for NULL, no old tuple of an UPDATE, no invalidation after DDL, no check for a gap between chunks, and an AND with a fallible first operand.
-With the threshold of 32 readers removed, 42 scenarios of row filters passed. The test has no partitioned table, and does not make a stream fall behind the 64 MiB of chunks.
+With the threshold of 32 readers removed, 42 scenarios of row filters passed. The test has no partitioned table.
 
 ## Costs
 

@@ -173,6 +173,19 @@ func (g *logGenerator) generateEntry() []byte {
 	}
 }
 
+// generatePadding returns random entries between wide rows of a table that no publication has.
+func (g *logGenerator) generatePadding(size int) (messages []byte) {
+	table := *itemTable
+	table.OID += 100
+	sealed := table.Seal()
+	row := entrytest.AppendRow(nil, entry.MessageInsert, entry.Row{Table: sealed.ID, New: entry.AppendValue(nil, make([]byte, 15<<10))})
+	for definition := entry.AppendTable(nil, sealed); len(messages) < size; definition = nil {
+		g.lsn += 10
+		messages = append(messages, buildEntry(entry.Commit, g.lsn, 0, definition, row, g.generateRows(1))...)
+	}
+	return messages
+}
+
 // recordedStream holds a stream without what depends on timing: its heartbeats, and entry.Header.IsResolved.
 type recordedStream struct {
 	messages   []byte
@@ -242,8 +255,16 @@ func TestRoutedStreamsEqualFilteredStreams(t *testing.T) {
 					}))
 				})
 			}
-			for range 40 {
+			for round := range 40 {
 				var messages []byte
+				if round == 20 && seed == 0 {
+					// The streams wait until their heartbeat is read, and meanwhile the feed evicts their next chunks.
+					g.lsn += 10
+					if err := log.Append(buildEntry(entry.Heartbeat, g.lsn, 0)); err != nil {
+						t.Fatal(err)
+					}
+					messages = g.generatePadding(40 << 20)
+				}
 				for range 1 + g.IntN(200) {
 					messages = append(messages, g.generateEntry()...)
 				}
