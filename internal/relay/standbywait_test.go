@@ -145,6 +145,49 @@ func TestNamedStandbyCannotInvalidateRelaySlot(t *testing.T) {
 	requireFirstGeneration(t, top, top.Subscribers...)
 }
 
+// The publisher's LSN exceeds half of max_slot_wal_keep_size, as it does on any server after some use.
+func TestReconnectionKeepsWithholdingWAL(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions("copy")
+	options.PublisherOptions.Settings = map[string]string{"max_slot_wal_keep_size": "128MB", "synchronous_commit": "local"}
+	top := topology.CreateForTest(t, options)
+	for markPosition(t, top) < 64<<20 {
+		top.Publisher.MustExec(t, "SELECT pg_switch_wal()")
+	}
+	standby := startStandby(t, top)
+	setStandbyWait(t, top, "none")
+	requireSynchronous(t, top)
+	relay := top.Relays[0]
+	requireNoError(t, top.StartDaemons(t.Context()))
+	top.RequireConverged(t)
+	disconnectStandby(t, top, standby)
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (-1, 'erased')")
+	waitForError(t, relay, "have not flushed")
+
+	top.Publisher.MustExec(t, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query LIKE '%pg_stat_get_wal_senders%' AND pid <> pg_backend_pid()")
+	waitForStatus(t, relay, "a second stall or a suspension", func(status *protocol.Status) bool {
+		return strings.Count(relay.ReadLog(), "withholding WAL") > 1 || status.Relay.StandbyWarning != ""
+	})
+	top.Publisher.Server.Kill()
+	if log := relay.ReadLog(); strings.Contains(log, "not waiting for the publisher's standbys") {
+		t.Fatalf("expected no suspension, actual log:\n%s", log)
+	}
+	promoteStandby(t, top, standby)
+	top.RequireConverged(t)
+	requireFirstGeneration(t, top, top.Subscribers...)
+}
+
+func TestNamingOnlyThePrimaryIsReported(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newItemOptions("copy"))
+	startStandby(t, top)
+	setStandbyWait(t, top, top.Publisher.Server.GetAddress())
+	requireNoError(t, top.StartDaemons(t.Context()))
+	top.RequireConverged(t)
+	requireContains(t, top.MustRunCommand(t, "check"), "wait_for_standbys does not name it")
+	waitForStandbyWarning(t, top.Relays[0], "(it names only the primary)")
+}
+
 func TestCheckReportsStandbyWaits(t *testing.T) {
 	t.Parallel()
 	options := newItemOptions("copy")

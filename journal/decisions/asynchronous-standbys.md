@@ -32,3 +32,19 @@ A release can lose slots if a failover follows, whereas an invalidated physical 
 - If the primary stays reachable for the relays and is cut off from its standbys for more than 8 s, the default releases WAL that a later promotion erases. Only an explicit setting prevents that.
 - The knowledge that a host is a former primary is in memory. After a restart of the relay, an explicit setting waits for an unreachable former primary, and `status` names it.
   The default does not wait for a host that the process has never reached, so a restart beside a stopped standby adds no delay.
+
+## Independent test
+
+A model that did not write the gate ran it on PostgreSQL 18 at 300 prepared transactions a second, and compared the subscriber's row count with the standby's.
+It cut off, paused, stopped, rebuilt and removed standbys; used two standbys and a standby that reads only the archive; killed the relay and restarted the primary
+with 21 MB withheld; started a first copy, `resync` and `resync --table` during a wait; and promoted a standby afterwards. A stopped standby delayed the subscriber by 7.9 s.
+
+| Found | Result |
+|---|---|
+| A new session counted the withheld WAL from LSN 0 until its first request. On a publisher whose LSN exceeded half of `max_slot_wal_keep_size`, a reconnection during a wait suspended that wait, also for synchronous standbys. The LSNs of the other tests were too low to show it. | Fixed; `TestReconnectionKeepsWithholdingWAL` |
+| After the promotion of the only named host, the relay waited for no host, and neither `status` nor `check` said so. The subscriber had 2208 rows, and the remaining standby 887. | Both warn; `TestNamingOnlyThePrimaryIsReported` |
+| By reading: a promotion between the gate's two calls of the monitor left the dead primary without a member, which releases its WAL. | The calls are in the other order. No test reaches that interval. |
+| A failover erases the slot of a `resync` that ran during the wait, and the subscription is `lost`. | The runbook says so. The subscription needed a copy anyway. |
+| The warning ends when the wait resumes, although the standby may lack up to 4 s of released WAL then. | Not changed |
+
+The tests that now set `wait_for_standbys = "none"` need an erased commit or a checkpoint beyond the standby, and their assertions are unchanged.

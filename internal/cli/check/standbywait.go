@@ -39,7 +39,10 @@ func (c *checker) checkStandbyWait(host *publisher.Host, standby, primary publis
 	case err != nil:
 	case isNamed && !standby.HasWALReceiver:
 		c.addFinding(SeverityWarning, "it streams no WAL, so it cannot satisfy wait_for_standbys", "correct its primary_conninfo")
-	case quorum.Size == 0 && primary.SynchronousStandbyNames+primary.SynchronizedSlotNames == "":
+	case isNamed || primary.SynchronousStandbyNames+primary.SynchronizedSlotNames != "":
+	case quorum.Size > 0:
+		c.addFinding(SeverityWarning, "it is an asynchronous standby and wait_for_standbys does not name it, so its promotion can lose every subscription", "")
+	default:
 		c.addFinding(SeverityWarning, `it is an asynchronous standby and wait_for_standbys is "none", so its promotion can lose every subscription; remove that key`, "")
 	}
 	return err

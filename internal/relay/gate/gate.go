@@ -106,13 +106,13 @@ type Session struct {
 	observations []hosts.Observation
 	results      []pollResult // of pollers
 	members      memberSet
-	releasedLSN  pg.LSN
+	releasedLSN  pg.LSN // the start of the last request; unlimitedLSN before the first, because no WAL is withheld
 }
 
 // StartSession starts to poll the hosts. onStall is called by WaitForRelease: with the cause when WAL has been withheld for
 // seconds, and with nil afterwards. The previous session must be closed.
 func (g *Gate) StartSession(ctx context.Context, primary hosts.Primary, onStall func(cause error)) *Session {
-	s := &Session{gate: g, primary: primary, current: primary, onStall: onStall, polled: make(chan struct{}, 1)}
+	s := &Session{gate: g, primary: primary, current: primary, onStall: onStall, polled: make(chan struct{}, 1), releasedLSN: unlimitedLSN}
 	ctx, s.cancel = context.WithCancel(ctx)
 	for index, observation := range g.hosts.AppendObservations(nil) {
 		if observation.Host == primary.Host {
@@ -196,13 +196,14 @@ func (s *Session) requestRelease(start pg.LSN) (limit pg.LSN, blocker setting, e
 // updateRequirements returns false if the primary has been replaced. It requires the mutex.
 func (s *Session) updateRequirements() bool {
 	g := s.gate
+	// In the other order, a promotion between the two calls would leave the former primary without a member, and suspend the wait.
+	s.observations = g.hosts.AppendObservations(s.observations[:0])
 	primary := g.hosts.GetLastPrimary()
 	if primary.Status.GetIncarnation() != s.primary.Status.GetIncarnation() {
 		return false
 	}
 	s.current = primary
 	g.observePrimary(primary)
-	s.observations = g.hosts.AppendObservations(s.observations[:0])
 	s.members.selectMembers(g.quorum, s.primary, s.observations, s.results)
 	var suspensions [settingCount]suspension
 	for index := range settingCount {

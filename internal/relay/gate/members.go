@@ -22,7 +22,7 @@ type member struct {
 type memberSet struct {
 	members      []member
 	confirmedLSN pg.LSN
-	// hasNoMember is true if hosts other than the primary are named, but waiting for them would be futile.
+	// hasNoMember is true if a standby is expected, but no named host can be waited for.
 	hasNoMember bool
 }
 
@@ -33,7 +33,7 @@ type memberSet struct {
 // may be such a former primary, so only an explicit setting waits for it.
 func (m *memberSet) selectMembers(quorum config.StandbyQuorum, primary hosts.Primary, observations []hosts.Observation, results []pollResult) {
 	m.members = m.members[:0]
-	hasOtherHost := false
+	expectsStandby := quorum.Size > 0 && !quorum.IsDefault
 	for _, address := range quorum.Addresses {
 		index := slices.IndexFunc(observations, func(observation hosts.Observation) bool { return observation.Address == address })
 		if index < 0 {
@@ -43,7 +43,7 @@ func (m *memberSet) selectMembers(quorum config.StandbyQuorum, primary hosts.Pri
 		if status.IsPrimary && status.GetIncarnation() == primary.Status.GetIncarnation() {
 			continue
 		}
-		hasOtherHost = true
+		expectsStandby = true
 		if status.IsPrimary || status.StartTime == 0 && quorum.IsDefault {
 			continue
 		}
@@ -57,7 +57,7 @@ func (m *memberSet) selectMembers(quorum config.StandbyQuorum, primary hosts.Pri
 			m.members = append(m.members, added)
 		}
 	}
-	m.hasNoMember = hasOtherHost && len(m.members) == 0
+	m.hasNoMember = expectsStandby && len(m.members) == 0
 	m.confirmedLSN = m.findQuorumLSN(min(quorum.Size, len(m.members)), quorum.IsOrdered)
 }
 

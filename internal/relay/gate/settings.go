@@ -62,6 +62,9 @@ func (s *Session) describeStandbys(index setting) string {
 			details = append(details, fmt.Sprintf("%s is at %s", observation.Address, s.members.members[memberIndex].flushLSN))
 		}
 	}
+	if len(details) == 0 && s.members.hasNoMember {
+		details = append(details, "it names only the primary")
+	}
 	return fmt.Sprintf("the standbys of wait_for_standbys (%s)", strings.Join(details, ", "))
 }
 
