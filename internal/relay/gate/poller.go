@@ -3,19 +3,23 @@ package gate
 import (
 	"context"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/time/rate"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/base/task"
 	"pgfanout/internal/publisher"
 )
 
 const (
-	// minPollInterval is the least time between two queries. It bounds both the added latency and the host's load.
-	minPollInterval = 2 * time.Millisecond
+	// A host is polled at minPollInterval, which bounds the added latency of an isolated commit, until a burst of maxBurstPollCount
+	// is used up. maxPollRate, in polls a second, then bounds the host's load.
+	minPollInterval   = 150 * time.Microsecond
+	maxBurstPollCount = 64
+	maxPollRate       = 500
 	// idlePollInterval applies while no WAL is withheld, and after an error.
 	idlePollInterval = 250 * time.Millisecond
 	pollTimeout      = 3 * time.Second
@@ -55,26 +59,25 @@ func (p *poller) requestPoll() { sendSignal(p.requests) }
 func (p *poller) run(ctx context.Context) {
 	defer p.disconnect()
 	s := p.session
-	for {
+	limiter := rate.NewLimiter(maxPollRate, maxBurstPollCount)
+	for limiter.Wait(ctx) == nil {
 		startedAt := time.Now()
-		result, interval := p.pollHost(ctx), minPollInterval
+		result, requests := p.pollHost(ctx), p.requests
 		if result.err != nil {
 			p.disconnect()
-			result, interval = pollResult{err: result.err}, idlePollInterval
+			result, requests = pollResult{err: result.err}, nil
 		}
 		s.gate.mutex.Lock()
 		s.results[p.index] = result
 		s.updateRequirements()
 		s.gate.mutex.Unlock()
 		sendSignal(s.polled)
-		if task.Sleep(ctx, interval-time.Since(startedAt)) != nil {
-			return
-		}
 		select {
-		case <-p.requests:
-		case <-time.After(idlePollInterval - interval):
+		case <-requests:
+			// The timers of an idle Go process have a resolution of 1 ms. An interrupted sleep only polls earlier.
+			_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(max(0, minPollInterval-time.Since(startedAt))))), nil)
+		case <-time.After(idlePollInterval):
 		case <-ctx.Done():
-			return
 		}
 	}
 }
