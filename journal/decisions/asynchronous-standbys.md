@@ -26,6 +26,14 @@ I did not repeat the invalidation; `TestNamedStandbyCannotInvalidateRelaySlot` w
 The release rule also applies to synchronous standbys. Writers with `synchronous_commit = local`, and any large transaction, continue to write WAL while those are down.
 A release can lose slots if a failover follows, whereas an invalidated physical slot loses them unless there is an archive.
 
+## Polling
+
+A host is polled only while WAL waits for it: at once, and then every 2 ms. If the first poll precedes the standby's flush, the commit therefore waits up to 2 ms longer than necessary.
+The commit "Poll the standbys in short bursts" polled every 150 µs, with the same limit of 500 polls a second on average. "Return to polling the standbys every 2 ms" removed it.
+
+Three alternating runs of `BenchmarkLatency` showed no gain in the median, with a synchronous or an asynchronous standby. They ran on a busy machine and on tmpfs, where a flush takes no time, so the first
+poll usually succeeded. They are no evidence for a standby with a real disk or network, where the bursts should help at light load. That case is not measured.
+
 ## Limits
 
 - `ANY 1` protects only the promotion of the most advanced standby.

@@ -3,23 +3,19 @@ package gate
 import (
 	"context"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/time/rate"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/publisher"
 )
 
 const (
-	// A host is polled at minPollInterval, which bounds the added latency of an isolated commit, until a burst of maxBurstPollCount
-	// is used up. maxPollRate, in polls a second, then bounds the host's load.
-	minPollInterval   = 150 * time.Microsecond
-	maxBurstPollCount = 64
-	maxPollRate       = 500
+	// minPollInterval is the least time between two queries. It bounds both the added latency and the host's load.
+	minPollInterval = 2 * time.Millisecond
 	// idlePollInterval applies while no WAL is withheld, and after an error.
 	idlePollInterval = 250 * time.Millisecond
 	pollTimeout      = 3 * time.Second
@@ -59,25 +55,26 @@ func (p *poller) requestPoll() { sendSignal(p.requests) }
 func (p *poller) run(ctx context.Context) {
 	defer p.disconnect()
 	s := p.session
-	limiter := rate.NewLimiter(maxPollRate, maxBurstPollCount)
-	for limiter.Wait(ctx) == nil {
+	for {
 		startedAt := time.Now()
-		result, requests := p.pollHost(ctx), p.requests
+		result, interval := p.pollHost(ctx), minPollInterval
 		if result.err != nil {
 			p.disconnect()
-			result, requests = pollResult{err: result.err}, nil
+			result, interval = pollResult{err: result.err}, idlePollInterval
 		}
 		s.gate.mutex.Lock()
 		s.results[p.index] = result
 		s.updateRequirements()
 		s.gate.mutex.Unlock()
 		sendSignal(s.polled)
+		if task.Sleep(ctx, interval-time.Since(startedAt)) != nil {
+			return
+		}
 		select {
-		case <-requests:
-			// The timers of an idle Go process have a resolution of 1 ms. An interrupted sleep only polls earlier.
-			_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(max(0, minPollInterval-time.Since(startedAt))))), nil)
-		case <-time.After(idlePollInterval):
+		case <-p.requests:
+		case <-time.After(idlePollInterval - interval):
 		case <-ctx.Done():
+			return
 		}
 	}
 }
