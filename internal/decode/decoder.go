@@ -42,7 +42,7 @@ type Options struct {
 }
 
 // Decoder decodes the WAL of one database. It is not safe for concurrent use, except for
-// Parse, OpenCheckpointFiles and Checkpoint.Commit.
+// Parse, ConvertAhead, OpenCheckpointFiles and Checkpoint.Commit.
 //
 // After an error that matches wal.ErrInvalid the caller may Rewind and feed the stream again.
 // After any other error the output may end inside an entry, and every method fails: call Close,
@@ -64,6 +64,7 @@ type Decoder struct {
 	connectPublisher publisherConnector // nil before CompleteDefinitions
 
 	reader         *wal.Reader        // belongs to Parse, and may be ahead of cursor
+	chunks         *chunkCollector    // belongs to ConvertAhead
 	cursor         wal.Cursor         // after the last decoded record
 	transactionEnd wal.TransactionEnd // reused for each record
 	unconfirmed    unconfirmedPrepares
@@ -98,10 +99,15 @@ func newDecoder(options Options) *Decoder {
 	d.transactions.pages = map[uint32]*xidPage{}
 	d.transactions.buffers = newBufferPool(d.directory, cmp.Or(options.BufferSize, DefaultBufferSize))
 	d.rowFiles = rowFileWriter{transactions: &d.transactions, cursor: &d.cursor, limits: &d.limits, directory: d.directory, rowFileStore: options.RowFiles}
-	d.encoder = rowEncoder{transactions: &d.transactions, cursor: &d.cursor, openXIDs: &d.openXIDs}
+	d.encoder = rowEncoder{transactions: &d.transactions, cursor: &d.cursor, openXIDs: &d.openXIDs, reservation: &d.transactions.reservation}
+	d.encoder.readValue = d.encoder.readBufferedValue
 	d.heap = heapDecoder{transactions: &d.transactions, rowFiles: &d.rowFiles, encoder: &d.encoder, limits: &d.limits, maxRowSize: entry.MaxRowSize}
+	d.heap.deferred.encoder = rowEncoder{cursor: &d.heap.deferred.cursor, reservation: &d.transactions.reservation}
+	d.heap.predictor = &relationPredictor{}
+	d.chunks = &chunkCollector{pending: map[pg.XID]*pendingChunks{}}
 	d.entries = entryWriter{
 		transactions: &d.transactions, rowFiles: &d.rowFiles, limits: &d.limits, transactionEnd: &d.transactionEnd, output: &d.output, omitter: newOmitter(),
+		convertDeferredRow: d.heap.convertForCommit,
 	}
 	return d
 }
@@ -171,15 +177,17 @@ func (d *Decoder) SetStandbyRedoLSN(lsn pg.LSN) { d.standbyRedoLSN = lsn }
 // Parse stores in batch the records that end in the stream bytes at start; after an error, those that
 // precede it. One goroutine may call it while another decodes earlier batches, but not during
 // Rewind. data must not change until batch is decoded.
-func (d *Decoder) Parse(batch *wal.Batch, timeline pg.TimelineID, start pg.LSN, data []byte) error {
+func (d *Decoder) Parse(batch *Batch, timeline pg.TimelineID, start pg.LSN, data []byte) error {
 	d.reader.SetTimeline(timeline)
-	return d.reader.ReadBatch(batch, start, data)
+	return d.reader.ReadBatch(&batch.Batch, start, data)
 }
 
 // Decode consumes the next batch of Parse, and outputs all entries that end in it.
-func (d *Decoder) Decode(batch *wal.Batch) error {
+func (d *Decoder) Decode(batch *Batch) error {
 	defer batch.Release()
-	defer d.encoder.releaseRowMemory()
+	defer d.heap.parser.releaseRecords()
+	defer d.releaseRowMemory()
+	d.heap.ahead = batch.ahead.waitForRows()
 	if d.err != nil {
 		return d.err
 	}
@@ -193,7 +201,7 @@ func (d *Decoder) Decode(batch *wal.Batch) error {
 			return d.recordFailure(fmt.Errorf("decode the WAL record at %s: %w", record.LSN, err))
 		}
 		if d.transactions.reservation.IsPaused() {
-			d.encoder.releaseRowMemory()
+			d.releaseRowMemory()
 		}
 	}
 	if d.cursor.LSN > d.consistentLSN {
@@ -204,6 +212,11 @@ func (d *Decoder) Decode(batch *wal.Batch) error {
 		return d.recordFailure(err)
 	}
 	return d.recordFailure(d.reclaimSpillSpace())
+}
+
+func (d *Decoder) releaseRowMemory() {
+	d.heap.deferred.encoder.releaseRowMemory()
+	d.encoder.releaseRowMemory()
 }
 
 // recordFailure makes err, unless it is nil, the result of all later calls.

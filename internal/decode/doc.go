@@ -7,6 +7,9 @@
 // buffer to the output, omitting the rows of aborted subtransactions and, at COMMIT, those of tables
 // that no publication contains. A prepared transaction then retains only its LSN and GID until the verdict.
 //
+// Other goroutines may convert rows ahead (ahead.go), which never affects the output. A row of an unpublished table is
+// buffered as the publisher stores it, and is converted only if an entry includes it (deferred.go).
+//
 // # Spill files
 //
 // Buffers share one memory budget. Above it, or above the bound for one buffer, bytes move to a
@@ -35,6 +38,7 @@
 // WAL position, the open and prepared transactions, the catalog mirror, and from version 2 the recent
 // commits whose changes were omitted. Version 3 adds the row files and discarded tables of each transaction.
 // In version 4, their descriptors can have a schema.Origin, and a flag marks those that an earlier version began.
+// From version 6, a buffer can hold deferred rows.
 //
 //	+------------------+-------------+------+---------------------------------+
 //	| "pgfanout-dckp"  | version u32 | body | CRC-32C of all that precedes u32|

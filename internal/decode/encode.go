@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/datum"
@@ -18,43 +19,64 @@ type rowEncoder struct {
 	cursor       *wal.Cursor       // read only
 	openXIDs     *oldestXIDTracker // read only
 	observer     ToastObserver     // may be nil
+	reservation  *largerow.Reservation
+	// readValue returns the stored form of the value that a TOAST pointer refers to, which is valid
+	// until the next call. The form is FormExternal if the value's chunks do not precede the row.
+	readValue func(t *transaction, table *schema.Table, pointer datum.ToastPointer) ([]byte, datum.Form, error)
 
 	// The remaining fields are reused for each row.
 	rowSizeLimit int
-	message      []byte
-	toastScratch []byte
-	valueScratch []byte
+	isDeferring  bool
+	// sizeCorrection is the estimated size of a deferred row minus its actual size, and otherwise 0.
+	sizeCorrection int
+	message        []byte
+	toastScratch   []byte
+	valueScratch   []byte
 }
 
 // encodeRow stores the message of a row in e.message.
-func (e *rowEncoder) encodeRow(t *transaction, relation *catalog.Relation, change *rowChange) (err error) {
+func (e *rowEncoder) encodeRow(t *transaction, relation *catalog.Relation, change *rowChange) error {
+	message, err := e.appendRow(e.message[:0], t, relation, change)
+	if err == nil {
+		e.message = message
+	}
+	return err
+}
+
+func (e *rowEncoder) appendRow(dst []byte, t *transaction, relation *catalog.Relation, change *rowChange) (_ []byte, err error) {
 	defer datum.RecoverPanic(&err)
-	message := entry.StartRow(e.message[:0], change.kind, relation.Table.ID)
+	message := entry.StartRow(dst, change.kind, relation.Table.ID)
 	switch {
 	case change.old != nil:
 		if message, err = e.appendTuple(message, t, relation, change.old, unchangedInvalid); err != nil {
-			return err
+			return nil, err
 		}
 	case change.kind != entry.MessageDelete:
 	case relation.Table.Identity == schema.IdentityNone:
 		for range relation.Table.Columns {
-			message = entry.AppendNull(message)
+			if message = entry.AppendNull(message); e.isDeferring {
+				message = append(message, formConverted)
+				e.sizeCorrection--
+			}
 		}
 	default:
-		return errors.New("the DELETE record lacks the replica identity")
+		return nil, errors.New("the DELETE record lacks the replica identity")
 	}
 	if change.kind == entry.MessageUpdate {
-		entry.FinishOldTuple(message, 0)
+		entry.FinishOldTuple(message, len(dst))
 	}
 	if change.kind != entry.MessageDelete {
 		if message, err = e.appendTuple(message, t, relation, change.new, getUnchangedForm(change, relation.Table)); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if len(message) > e.rowSizeLimit {
-		return e.newRowSizeError(len(message))
+	return entry.FinishMessage(message, len(dst)), e.checkRowSize(len(message))
+}
+
+func (e *rowEncoder) checkRowSize(size int) error {
+	if size+e.sizeCorrection > e.rowSizeLimit {
+		return e.newRowSizeError(size + e.sizeCorrection)
 	}
-	e.message = entry.FinishMessage(message, 0)
 	return nil
 }
 
@@ -97,23 +119,41 @@ func (e *rowEncoder) appendTuple(dst []byte, t *transaction, relation *catalog.R
 		data, form, err := reader.Next(attribute.Storage)
 		switch {
 		case err != nil || attribute.ColumnIndex < 0:
-		case form == datum.FormPlain:
+		case e.isDeferring:
+			dst, err = e.appendDeferredValue(dst, t, relation.Table, attribute, data, form, unchanged)
+		case form == datum.FormPlain: // saves a call for most values
 			dst, err = appendConverted(dst, attribute, data, e.rowSizeLimit)
-		case form == datum.FormNull:
-			dst = entry.AppendNull(dst)
-		case form == datum.FormAbsent:
-			dst, err = appendMissing(dst, attribute.AbsentValue, e.rowSizeLimit)
 		default:
-			dst, err = e.appendToasted(dst, t, relation.Table, attribute, data, form, unchanged)
+			dst, err = e.appendValue(dst, t, relation.Table, attribute, data, form, unchanged)
 		}
 		if err != nil {
-			if errors.Is(err, datum.ErrTooLarge) && !failure.HasCode(err, failure.CodeRowTooLarge) {
-				return nil, e.newRowSizeError(e.rowSizeLimit + 1)
-			}
-			return nil, fmt.Errorf("attribute %d: %w", index+1, err)
+			return nil, e.newAttributeError(index+1, err)
 		}
 	}
 	return dst, nil
+}
+
+func (e *rowEncoder) newAttributeError(number int, cause error) error {
+	if errors.Is(cause, datum.ErrTooLarge) && !failure.HasCode(cause, failure.CodeRowTooLarge) {
+		return e.newRowSizeError(e.rowSizeLimit + 1)
+	}
+	return fmt.Errorf("attribute %d: %w", number, cause)
+}
+
+// appendValue appends the converted value of a result of datum.TupleReader.Next.
+func (e *rowEncoder) appendValue(dst []byte, t *transaction, table *schema.Table, attribute *catalog.Attribute, data []byte, form datum.Form,
+	unchanged unchangedForm,
+) ([]byte, error) {
+	switch form {
+	case datum.FormPlain:
+		return appendConverted(dst, attribute, data, e.rowSizeLimit)
+	case datum.FormNull:
+		return entry.AppendNull(dst), nil
+	case datum.FormAbsent:
+		return appendMissing(dst, attribute.AbsentValue, e.rowSizeLimit)
+	default:
+		return e.appendToasted(dst, t, table, attribute, data, form, unchanged)
+	}
 }
 
 // appendMissing may return datum.ErrTooLarge if dst would exceed maxSize.
@@ -143,14 +183,8 @@ func (e *rowEncoder) appendToasted(dst []byte, t *transaction, table *schema.Tab
 ) (_ []byte, err error) {
 	var pointer datum.ToastPointer
 	if form == datum.FormExternal {
-		if pointer, err = datum.ParseToastPointer(data); err == nil {
-			data, form, err = e.readToastValue(t, pointer)
-		}
-		if err != nil {
+		if pointer, data, form, err = e.resolvePointer(t, table, data); err != nil {
 			return nil, err
-		}
-		if form != datum.FormExternal && e.observer != nil {
-			e.observer.ObserveValue(table.OID, e.cursor.PreviousLSN, pointer, data)
 		}
 	}
 	switch {
@@ -163,14 +197,14 @@ func (e *rowEncoder) appendToasted(dst []byte, t *transaction, table *schema.Tab
 	case len(dst)+datum.GetRawSize(data, form) > e.rowSizeLimit:
 		return nil, e.newRowSizeError(len(dst) + datum.GetRawSize(data, form))
 	case form == datum.FormCompressed:
-		e.valueScratch, err = datum.Decompress(e.transactions.growRowBuffer(e.valueScratch[:0], datum.GetRawSize(data, form)), data)
+		e.valueScratch, err = datum.Decompress(growRowBuffer(e.reservation, e.valueScratch[:0], datum.GetRawSize(data, form)), data)
 		if err != nil {
 			return nil, err
 		}
 		data = e.valueScratch
 	}
 	e.releaseValueMemory() // data is now the only reference to a large value
-	return appendConverted(e.transactions.growRowBuffer(dst, len(data)), attribute, data, e.rowSizeLimit)
+	return appendConverted(growRowBuffer(e.reservation, dst, len(data)), attribute, data, e.rowSizeLimit)
 }
 
 func (e *rowEncoder) appendReference(dst []byte, t *transaction, table *schema.Table, pointer datum.ToastPointer) []byte {
@@ -202,7 +236,7 @@ func (e *rowEncoder) encodeFailure(t *transaction, table *schema.Table, cause er
 func (e *rowEncoder) releaseRowMemory() {
 	e.message = trimScratch(e.message)
 	e.releaseValueMemory()
-	e.transactions.reservation.Release()
+	e.reservation.Release()
 }
 
 func (e *rowEncoder) releaseValueMemory() {

@@ -107,12 +107,13 @@ type run struct {
 	options   Options
 	messages  []byte
 	streamLSN pg.LSN
-	batch     wal.Batch
+	batch     Batch
 }
 
 // feedData parses and decodes the stream bytes at start, on the decoder's current timeline.
 func (r *run) feedData(start pg.LSN, data []byte) error {
 	streamErr := r.Parse(&r.batch, r.cursor.Timeline, start, data)
+	r.ConvertAhead(&r.batch)
 	return cmp.Or(r.Decode(&r.batch), streamErr)
 }
 

@@ -12,16 +12,6 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// rowChange is one row of a heap record.
-type rowChange struct {
-	kind          entry.MessageKind
-	file          wal.RelFileLocator
-	old, new      wal.Tuple
-	isSpeculative bool
-	// isInBatch is true if the TOAST values that are buffered may belong to later rows.
-	isInBatch bool
-}
-
 // heapDecoder adds the changes of heap records to their transactions.
 type heapDecoder struct {
 	database     pg.OID
@@ -30,74 +20,27 @@ type heapDecoder struct {
 	rowFiles     *rowFileWriter
 	encoder      *rowEncoder
 	limits       *limits
-	maxRowSize   int             // entry.MaxRowSize, except in tests
-	multiInsert  wal.MultiInsert // reused for each record
+	maxRowSize   int // entry.MaxRowSize, except in tests
+	parser       rowParser
+	deferred     deferredConverter
+
+	predictor     *relationPredictor
+	ahead         aheadCursor
+	aheadRowCount int64 // of the messages that takeAheadMessage has returned
 }
 
 func (h *heapDecoder) decodeHeapRecord(t *transaction, record *wal.Record) error {
-	opcode := record.GetOpcode()
-	if record.ResourceManager == wal.ManagerHeap2 {
-		if opcode == wal.OpcodeMultiInsert {
-			return h.decodeMultiInsert(t, record)
-		}
-		return nil
-	}
-	switch opcode {
-	case wal.OpcodeInsert:
-		var insert wal.Insert
-		if err := insert.Parse(record); err != nil || !insert.IsLogical {
-			return err
-		}
-		if insert.IsSpeculative {
-			h.transactions.buffers.reset(&t.speculative) // an aborted subtransaction can have left one
-		}
-		return h.decodeRow(t, record, &rowChange{kind: entry.MessageInsert, file: insert.Block.File, new: insert.New, isSpeculative: insert.IsSpeculative})
-	case wal.OpcodeUpdate, wal.OpcodeHotUpdate:
-		var update wal.Update
-		if err := update.Parse(record); err != nil || !update.IsLogical {
-			return err
-		}
-		return h.decodeRow(t, record, &rowChange{kind: entry.MessageUpdate, file: update.NewBlock.File, old: update.Old, new: update.New})
-	case wal.OpcodeDelete:
-		return h.decodeDelete(t, record)
-	case wal.OpcodeConfirm:
+	switch opcode := record.GetOpcode(); {
+	case record.ResourceManager == wal.ManagerHeap && opcode == wal.OpcodeConfirm:
 		return h.confirmSpeculativeInsert(t, record)
-	case wal.OpcodeTruncate:
+	case record.ResourceManager == wal.ManagerHeap && opcode == wal.OpcodeTruncate:
 		return h.decodeTruncate(t, record)
 	}
-	return nil
-}
-
-func (h *heapDecoder) decodeMultiInsert(t *transaction, record *wal.Record) error {
-	insert := &h.multiInsert
-	if err := insert.Parse(record); err != nil || !insert.IsLogical {
-		return err
+	changes, err := h.parser.parseRows(record)
+	for index := 0; index < len(changes) && err == nil; index++ {
+		err = h.decodeRow(t, record, &changes[index])
 	}
-	for index, tuple := range insert.Tuples {
-		change := rowChange{kind: entry.MessageInsert, file: insert.Block.File, new: tuple, isInBatch: !insert.IsLast || index < len(insert.Tuples)-1}
-		if err := h.decodeRow(t, record, &change); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (h *heapDecoder) decodeDelete(t *transaction, record *wal.Record) error {
-	var deletion wal.Delete
-	if err := deletion.Parse(record); err != nil || !deletion.IsLogical || deletion.Block.File.Database != h.database {
-		return err
-	}
-	if deletion.IsSpeculative {
-		h.transactions.buffers.reset(&t.speculative)
-		return nil
-	}
-	if deletion.Old == nil {
-		// No flag tells a catalog's record from that of a table without a replica identity.
-		if relation, err := h.mirror.Resolve(deletion.Block.File, t.xid); err != nil || relation.Kind != catalog.KindTable {
-			return nil
-		}
-	}
-	return h.decodeRow(t, record, &rowChange{kind: entry.MessageDelete, file: deletion.Block.File, old: deletion.Old})
+	return err
 }
 
 // decodeRow buffers the message of a logically logged row, or a chunk of a TOAST value.
@@ -105,11 +48,20 @@ func (h *heapDecoder) decodeRow(t *transaction, record *wal.Record, change *rowC
 	if change.file.Database != h.database {
 		return nil
 	}
+	if change.isSpeculative {
+		h.transactions.buffers.reset(&t.speculative) // before an insert too, because an aborted subtransaction can have left one
+		if change.kind == entry.MessageDelete {
+			return nil
+		}
+	}
 	relation, err := h.mirror.Resolve(change.file, t.xid)
 	switch {
+	case change.kind == entry.MessageDelete && change.old == nil && (err != nil || relation.Kind != catalog.KindTable):
+		return nil // no flag tells a catalog's record from that of a table without a replica identity
 	case err != nil:
 		err = h.rowFiles.bufferMessage(t, record.XID, h.encoder.encodeFailure(t, nil, err))
 	case relation.Kind == catalog.KindToast:
+		h.predictRelation(change.file, relation)
 		return h.bufferToastChunk(t, relation, change.new)
 	case relation.Kind == catalog.KindTable:
 		err = h.bufferRow(t, record, h.mirror.AddOrigin(relation, t.xid), change)
@@ -154,26 +106,67 @@ func (h *heapDecoder) bufferRow(t *transaction, record *wal.Record, relation *ca
 	}
 	isPublished, isRetained := h.addTable(t, relation.Table)
 	if !isRetained {
+		h.predictRelation(change.file, nil)
 		return nil
 	}
-	h.encoder.rowSizeLimit = h.getRowSizeLimit(isPublished)
+	var message []byte
+	var err error
+	if isPublished {
+		message, err = h.encodePublishedRow(t, record, relation, change)
+	} else {
+		message, err = h.encodeUnpublishedRow(t, relation, change)
+	}
+	switch {
+	case err != nil || message == nil:
+		return err
+	case change.isSpeculative:
+		return h.transactions.writeBuffer(&t.speculative, message)
+	}
+	return h.rowFiles.bufferMessage(t, record.XID, message)
+}
+
+// predictRelation tells the conversion of later batches the relation of a file, or nil to skip its rows.
+func (h *heapDecoder) predictRelation(file wal.RelFileLocator, relation *catalog.Relation) {
+	if h.ahead.isActive {
+		h.predictor.setRelation(file, relation)
+	}
+}
+
+// encodePublishedRow returns the message of a row, or the Failure that replaces it.
+func (h *heapDecoder) encodePublishedRow(t *transaction, record *wal.Record, relation *catalog.Relation, change *rowChange) ([]byte, error) {
+	if message, err := h.takeAheadMessage(t, record.LSN, relation, change); message != nil || err != nil {
+		return message, err
+	}
+	h.predictRelation(change.file, relation)
+	h.encoder.rowSizeLimit = h.maxRowSize
 	switch err := h.encoder.encodeRow(t, relation, change); {
 	case err == nil:
+		return h.encoder.message, nil
 	case errors.Is(err, errStorage):
-		return err
-	case !isPublished && failure.HasCode(err, failure.CodeRowTooLarge):
-		t.unpublished.discardTable(relation.OID)
-		return nil
+		return nil, err
 	default:
-		h.encoder.message = h.encoder.encodeFailure(t, relation.Table, err)
+		return h.encoder.encodeFailure(t, relation.Table, err), nil
 	}
-	if !isPublished {
-		t.unpublished.size += int64(len(h.encoder.message))
+}
+
+// encodeUnpublishedRow returns the deferred message of a row, the Failure that replaces it, or nil if its table is discarded.
+func (h *heapDecoder) encodeUnpublishedRow(t *transaction, relation *catalog.Relation, change *rowChange) ([]byte, error) {
+	h.predictRelation(change.file, nil)
+	h.encoder.rowSizeLimit = maxUnpublishedRowSize
+	size, err := h.encoder.encodeDeferredRow(t, relation, change)
+	message := h.encoder.message
+	switch {
+	case errors.Is(err, errStorage):
+		return nil, err
+	case failure.HasCode(err, failure.CodeRowTooLarge):
+		t.unpublished.discardTable(relation.OID)
+		return nil, nil
+	case err != nil:
+		message = h.encoder.encodeFailure(t, relation.Table, err)
+		size = len(message)
 	}
-	if change.isSpeculative {
-		return h.transactions.writeBuffer(&t.speculative, h.encoder.message)
-	}
-	return h.rowFiles.bufferMessage(t, record.XID, h.encoder.message)
+	t.unpublished.size += int64(size)
+	return message, nil
 }
 
 func (h *heapDecoder) confirmSpeculativeInsert(t *transaction, record *wal.Record) (err error) {

@@ -80,7 +80,9 @@ func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err 
 	t.gid = append(t.gid[:0], d.transactionEnd.GID...)
 	t.isIncomplete = d.gap != noGap
 	t.lacksOrigins = t.lacksOrigins || d.logLacksOrigins && header.EndLSN <= d.logEndLSN
-	err = d.heap.bufferSchemaEffects(t, t.xid)
+	if err = d.heap.bufferSchemaEffects(t, t.xid); err == nil && !t.isIncomplete {
+		err = d.heap.convertForPrepare(t, d.transactionEnd.SubXIDs)
+	}
 	t.changedTables = slices.Grow(t.changedTables, len(t.tables.list))
 	for _, table := range t.tables.list {
 		t.addChangedTable(table.OID)

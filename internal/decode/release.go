@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/entry"
@@ -16,6 +17,8 @@ type entryWriter struct {
 	transactionEnd *wal.TransactionEnd // the current record; read only
 	output         *output
 	omitter        omitter
+	// convertDeferredRow returns the message that replaces a deferred one.
+	convertDeferredRow func(t *transaction, deferred entry.Message) ([]byte, error)
 }
 
 // releaseTransaction outputs the entry of the Commit or Prepare record that is in w.transactionEnd.
@@ -46,7 +49,8 @@ func (w *entryWriter) releaseTransaction(t *transaction, header *entry.Header, c
 		return err
 	}
 	size := t.changes.getSize()
-	isPlain := !t.hasWriterMessages && t.changes.spilledSize == 0 && size <= maxPendingSize && len(w.omitter.selected) == 0 && len(t.rowFiles) == 0
+	isPlain := !t.hasWriterMessages && t.changes.spilledSize == 0 && size <= maxPendingSize && len(w.omitter.selected) == 0 && len(t.rowFiles) == 0 &&
+		(t.unpublished.size == 0 || header.Kind == entry.Prepare)
 	if header.Kind == entry.Prepare || change != nil || (isPlain && size > 0) {
 		if err := beginOnce(); err != nil {
 			return err
@@ -63,27 +67,38 @@ func (w *entryWriter) releaseTransaction(t *transaction, header *entry.Header, c
 		w.output.pending = t.changes.appendMemoryTo(w.output.pending)
 	} else {
 		err = w.transactions.visitCommittedMessages(t, w.transactionEnd.SubXIDs, func(message entry.Message) error {
-			if w.omitter.omitMessage(message) {
+			if w.omitter.omitMessage(unwrapRow(message)) {
 				return nil
 			}
 			if err := beginOnce(); err != nil {
 				return err
 			}
-			for _, id := range w.omitter.listSelectedTables(message) {
+			for _, id := range w.omitter.listSelectedTables(unwrapRow(message)) {
 				if err := w.output.defineTable(t.tables.find(id)); err != nil {
 					return err
 				}
 			}
-			if message.GetKind() == entry.MessageRowBlock {
-				return w.rowFiles.releaseRowBlock(t, message, header.EndLSN, w.output)
-			}
-			return w.output.writeMessages(message)
+			return w.writeMessage(t, message, header.EndLSN)
 		})
 	}
 	if err != nil || !isBegun {
 		return err
 	}
 	return w.output.endEntry()
+}
+
+// writeMessage outputs a buffered message of the entry that ends at endLSN.
+func (w *entryWriter) writeMessage(t *transaction, message entry.Message, endLSN pg.LSN) (err error) {
+	switch message.GetKind() {
+	case entry.MessageRowBlock:
+		return w.rowFiles.releaseRowBlock(t, message, endLSN, w.output)
+	case messageDeferredRow:
+		if message, err = w.convertDeferredRow(t, message); err != nil {
+			return err
+		}
+	default:
+	}
+	return w.output.writeMessages(message)
 }
 
 // writePreparedSchema outputs the schema under which the rows of a Prepare entry are read. The Schema

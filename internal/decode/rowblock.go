@@ -91,7 +91,7 @@ func (w *rowFileWriter) convertToLarge(t *transaction) error {
 // writer in t.block. Large rows stay in t.changes, because readers need a memory reservation for each.
 func (w *rowFileWriter) bufferInLargeTransaction(t *transaction, xid pg.XID, message entry.Message) error {
 	table := t.findRowTable(message)
-	isUnpublished := table != nil && !w.mirror.IsPublishedFor(table.OID, t.xid)
+	isUnpublished := message.GetKind() == messageDeferredRow || table != nil && !w.mirror.IsPublishedFor(table.OID, t.xid)
 	isBlockRow := table != nil && !isUnpublished && len(message) <= maxBlockRowSize
 	if !isBlockRow || xid != t.writerXID || t.block.getSize() >= w.limits.blockSize {
 		if err := w.finishBlock(t); err != nil {

@@ -47,14 +47,14 @@ func (s *transactionStore) writeBuffer(b *buffer, data []byte) error {
 }
 
 // growRowBuffer makes room for count more bytes of a row. For a large row it waits for the memory budget.
-func (s *transactionStore) growRowBuffer(buffer []byte, count int) []byte {
-	_ = s.reservation.Acquire(context.Background(), len(buffer)+count) // fails only if the context ends
+func growRowBuffer(reservation *largerow.Reservation, buffer []byte, count int) []byte {
+	_ = reservation.Acquire(context.Background(), len(buffer)+count) // fails only if the context ends
 	return largerow.GrowBuffer(buffer, count)
 }
 
 // appendBufferRange appends the bytes of a buffer from start to end (exclusive) to dst.
 func (s *transactionStore) appendBufferRange(dst []byte, b *buffer, start, end int64) ([]byte, error) {
-	dst = s.growRowBuffer(dst, int(end-start))
+	dst = growRowBuffer(&s.reservation, dst, int(end-start))
 	err := s.buffers.read(b, start, end, func(piece []byte) error {
 		dst = append(dst, piece...)
 		return nil
@@ -106,7 +106,7 @@ func (s *transactionStore) visitMessages(b *buffer, setWriter func(pg.XID), visi
 			assembly = append(trimScratch(assembly), rest...)
 		}
 		if size := entry.PeekMessageSize(assembly); size > cap(assembly) {
-			assembly = s.growRowBuffer(assembly, size+maxExtentLength)
+			assembly = growRowBuffer(&s.reservation, assembly, size+maxExtentLength)
 		}
 		return nil
 	})

@@ -65,9 +65,23 @@ func parseToastChunk(tuple wal.Tuple) (oid pg.OID, sequence uint32, data []byte,
 	return pg.OID(binary.LittleEndian.Uint32(fields[0])), binary.LittleEndian.Uint32(fields[1]), fields[2], nil
 }
 
-// readToastValue returns the stored form of the value that a TOAST pointer refers to, which is valid
-// until the next call. The form is FormExternal if the value's chunks do not precede the row.
-func (e *rowEncoder) readToastValue(t *transaction, pointer datum.ToastPointer) (_ []byte, _ datum.Form, err error) {
+// resolvePointer parses a TOAST pointer, and returns it with the results of readValue.
+func (e *rowEncoder) resolvePointer(t *transaction, table *schema.Table, data []byte) (pointer datum.ToastPointer, stored []byte, form datum.Form, err error) {
+	if pointer, err = datum.ParseToastPointer(data); err == nil {
+		stored, form, err = e.readValue(t, table, pointer)
+	}
+	return pointer, stored, form, err
+}
+
+func getStoredForm(pointer datum.ToastPointer) datum.Form {
+	if pointer.IsCompressed() {
+		return datum.FormCompressed
+	}
+	return datum.FormPlain
+}
+
+// readBufferedValue is the decoder's readValue.
+func (e *rowEncoder) readBufferedValue(t *transaction, table *schema.Table, pointer datum.ToastPointer) (_ []byte, _ datum.Form, err error) {
 	for _, value := range slices.Backward(t.toastValues) {
 		if value.oid != pointer.ValueOID {
 			continue
@@ -76,10 +90,10 @@ func (e *rowEncoder) readToastValue(t *transaction, pointer datum.ToastPointer) 
 			return nil, 0, fmt.Errorf("TOAST value %d has %d bytes: expected %d", value.oid, size, pointer.StoredSize)
 		}
 		e.toastScratch, err = e.transactions.appendBufferRange(e.toastScratch[:0], &t.toastData, value.start, value.end)
-		if pointer.IsCompressed() {
-			return e.toastScratch, datum.FormCompressed, err
+		if err == nil && e.observer != nil {
+			e.observer.ObserveValue(table.OID, e.cursor.PreviousLSN, pointer, e.toastScratch)
 		}
-		return e.toastScratch, datum.FormPlain, err
+		return e.toastScratch, getStoredForm(pointer), err
 	}
 	return nil, datum.FormExternal, nil
 }

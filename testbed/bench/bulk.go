@@ -12,12 +12,14 @@ import (
 	"pgfanout/testbed/workload"
 )
 
-// bulkLoad describes transactions that each add many rows to the table bulk. They copy the rows of one transaction
-// from a file or from the table source, so the publisher spends no time on generating or compressing values.
+// bulkLoad describes transactions that each add many rows to the table bulk. Each selects from the table source, or
+// copies that from a file, so the publisher spends little time on generating values.
 type bulkLoad struct {
 	title string
 	// columns and values define the columns of bulk that follow id and tenant.
-	columns, values    string
+	columns, values string
+	// selection computes those columns from source, unless usesCopy is set.
+	selection          string
 	transactionCount   int64
 	rowsPerTransaction int
 	usesCopy           bool
@@ -41,16 +43,18 @@ var (
 	}
 	numericLoad = bulkLoad{
 		title: "100 numeric columns", columns: joinNumbered("c%d numeric", 100), transactionCount: 1600, rowsPerTransaction: 1000,
-		values: joinNumbered("id + %d + round(random()::numeric, 2)", 100),
+		values: "0", selection: joinNumbered("id + %d.25", 100),
 	}
 	jsonbLoad = bulkLoad{
 		title: "jsonb documents", columns: "document jsonb", transactionCount: 1200, rowsPerTransaction: 1000,
 		values: `(SELECT jsonb_object_agg('key_' || i, jsonb_build_object('n', i * 1.5, 's', md5((id + i)::text), 'a', ARRAY[i, id]))
 			FROM generate_series(1, 12) i)`,
+		selection: "document",
 	}
 	toastLoad = bulkLoad{
-		title: "TOAST values with pglz", columns: "body text COMPRESSION pglz", transactionCount: 1200, rowsPerTransaction: 100,
-		values: "(SELECT id || string_agg(substr(md5((i % 300)::text), 1, 3 + i % 6), ' ' ORDER BY random()) FROM generate_series(1, 3000) i)",
+		title: "TOAST values with pglz", columns: "body text COMPRESSION pglz", transactionCount: 800, rowsPerTransaction: 100,
+		values:    "(SELECT id || string_agg(substr(md5((i % 300)::text), 1, 3 + i % 6), ' ' ORDER BY random()) FROM generate_series(1, 3000) i)",
+		selection: "id || body",
 	}
 )
 
@@ -69,7 +73,7 @@ func (b bulkLoad) getLayout(publishedTables string) layout {
 // commitTransactions lets each of sessionCount sessions commit transactions while a PL/pgSQL condition on
 // their count, committed_count, is true.
 func (b bulkLoad) commitTransactions(ctx context.Context, publisher topology.Database, sessionCount int, condition string) error {
-	statement := "INSERT INTO bulk TABLE source"
+	statement := "INSERT INTO bulk SELECT id, tenant, " + b.selection + " FROM source"
 	if b.usesCopy {
 		path := publisher.Server.Directory + "/source.tsv"
 		if err := publisher.Exec(ctx, "COPY source TO '"+path+"'"); err != nil {
@@ -99,7 +103,8 @@ func (b bulkLoad) measureIngestion(ctx context.Context, r *runner) error {
 			return err
 		}
 		for _, step := range []func(context.Context) error{
-			set.stop, set.getRelay().Stop, r.cluster.writeCheckpoints, func(ctx context.Context) error { return b.timeRelay(ctx, set) }, set.start, set.finish,
+			set.stop, set.getRelay().Stop, r.cluster.writeCheckpoints, func(ctx context.Context) error { return b.timeRelay(ctx, set) },
+			set.start, set.stopAndVerify, set.getRelay().Stop,
 		} {
 			if err := step(ctx); err != nil {
 				return err
@@ -129,13 +134,14 @@ func (b bulkLoad) timeRelay(ctx context.Context, set *replicaSet) error {
 		return err
 	}
 	startTime = time.Now()
-	if _, err := d.startRelay(ctx, relay, endLSN); err != nil {
+	status, err := d.startRelay(ctx, relay, endLSN)
+	if err != nil {
 		return err
 	}
 	readTime, cpuTime := time.Since(startTime), readCPUTimes(relay.GetPID()).sumSince(nil)
 	megabytes := float64(endLSN-startLSN) / 1e6
-	r.logf("%s: %.0f MB of WAL, written in %.2f s, ingested in %.2f s with %.2f s of CPU", set.contender.Name, megabytes,
-		writeTime.Seconds(), readTime.Seconds(), cpuTime.Seconds())
+	r.logf("%s: %.0f MB of WAL, written in %.2f s, ingested in %.2f s with %.2f s of CPU, %d MB of change log", set.contender.Name, megabytes,
+		writeTime.Seconds(), readTime.Seconds(), cpuTime.Seconds(), status.LogSize/1e6)
 	r.report.add(measure{key: r.scenarioName, title: "Ingestion, " + b.title, unit: "MB/s"}, set.contender, megabytes/readTime.Seconds())
 	r.report.add(measure{key: r.scenarioName + "-multiple", title: "... multiple of the publisher's rate", unit: "x", limit: 2},
 		set.contender, writeTime.Seconds()/readTime.Seconds())
@@ -153,7 +159,9 @@ func runUnpublishedLoad(ctx context.Context, r *runner) error {
 	return r.forEachLiveSet(ctx, toastLoad.getLayout(""), func(set *replicaSet) error {
 		return set.measureHighestLag(ctx, unpublishedLoadTitle, 100*time.Millisecond, func(ctx context.Context) error {
 			condition := fmt.Sprintf("clock_timestamp() < statement_timestamp() + interval '%f s'", r.scaleDuration(10*time.Second).Seconds())
-			return toastLoad.commitTransactions(ctx, set.deployment.Publisher, 2, condition)
+			load := toastLoad
+			load.selection = "body" // without compressing, two sessions write about 350 MB of WAL a second
+			return load.commitTransactions(ctx, set.deployment.Publisher, 2, condition)
 		})
 	})
 }

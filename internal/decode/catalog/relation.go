@@ -57,6 +57,8 @@ type Attribute struct {
 	Storage     schema.Storage
 	ColumnIndex int             // index into Table.Columns, or -1 if the attribute is dropped
 	Converter   datum.Converter // nil if the attribute is dropped or its type is not supported
+	// IsSelfContained is true if datum.NewConverter returns an equivalent of Converter from the column's descriptor alone.
+	IsSelfContained bool
 	*AbsentValue
 }
 
@@ -214,6 +216,7 @@ func (d *descriptors) describeAttributes(relation *Relation) {
 		if !source.getBool(attributeIsDropped) {
 			columnType := d.getType(source.getOID(attributeType))
 			attribute.ColumnIndex, attribute.Converter, attribute.AbsentValue = columnCount, columnType.converter, newAbsentValue(&source, columnType)
+			attribute.IsSelfContained = columnType.converter != nil && isSelfContained(columnType.descriptor)
 			columnCount++
 		}
 		relation.Attributes[index] = attribute

@@ -54,6 +54,11 @@ func (d *descriptors) getType(oid pg.OID) *typeEntry {
 	return d.types[oid]
 }
 
+// isSelfContained is false if the conversion of a type needs the missing values of a composite type, or the publisher's version.
+func isSelfContained(t *schema.Type) bool {
+	return t == nil || t.Kind != schema.KindComposite && t.OID != datum.IntervalOID && isSelfContained(t.Element)
+}
+
 // rejectExtremeIntervals wraps the converter of interval, because every later stage takes those values for infinite.
 func rejectExtremeIntervals(convert datum.Converter) datum.Converter {
 	return func(dst, data []byte, maxSize int) ([]byte, error) {

@@ -1,6 +1,7 @@
 // Package ingest moves WAL from the publisher through the decoder into the change log. One goroutine
-// receives, one checks and parses records, one decodes, and one commits checkpoints. WAL is decoded as
-// soon as it arrives, unless the publisher flushes more often than readLimiter allows.
+// receives, one checks and parses records, one decodes, and one commits checkpoints. While the decoder is behind,
+// one more for each waiting batch converts its rows ahead. WAL is decoded as soon as it arrives, unless the publisher
+// flushes more often than readLimiter allows.
 package ingest
 
 import (

@@ -5,16 +5,15 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode"
-	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/relay/gate"
 )
 
-// batchCount limits the batches that are parsed and not yet decoded.
-const batchCount = 6
+// batchCount limits the batches that are parsed and not yet decoded, and so the cores that convert rows.
+const batchCount = 16
 
 // parsedChunk holds the records of a chunk, or of the part of it that the gate has released.
 type parsedChunk struct {
-	batch  *wal.Batch
+	batch  *decode.Batch
 	endLSN pg.LSN
 	buffer []byte // the chunk's data, if batch is the last that refers to it
 }
@@ -22,9 +21,9 @@ type parsedChunk struct {
 // parser turns the receiver's chunks into checked records, on its own goroutine.
 type parser struct {
 	source  *receiver
-	decoder *decode.Decoder // only for Parse
+	decoder *decode.Decoder // only for Parse and ConvertAhead
 	gate    *gate.Session
-	batches *pool[*wal.Batch]
+	batches *pool[*decode.Batch]
 	output  chan parsedChunk // closed after err is set; has room for every batch
 	err     error
 }
@@ -32,7 +31,7 @@ type parser struct {
 func newParser(options Options, source *receiver, decoder *decode.Decoder) *parser {
 	return &parser{
 		source: source, decoder: decoder, gate: options.Gate,
-		batches: newPool(batchCount, func() *wal.Batch { return &wal.Batch{} }), output: make(chan parsedChunk, batchCount),
+		batches: newPool(batchCount, func() *decode.Batch { return &decode.Batch{} }), output: make(chan parsedChunk, batchCount),
 	}
 }
 
@@ -62,6 +61,10 @@ func (p *parser) parseChunk(ctx context.Context, received chunk) error {
 			parsed.buffer = received.data
 		}
 		err = p.decoder.Parse(parsed.batch, received.timeline, start, data[:size])
+		// An idle decoder converts the rows itself, which saves a wake-up of another goroutine.
+		if p.batches.countAcquired() > 1 {
+			p.decoder.ConvertAhead(parsed.batch)
+		}
 		p.output <- parsed
 		if err != nil {
 			return err

@@ -27,4 +27,7 @@ func (p *pool[T]) acquire(ctx context.Context) (item T, err error) {
 	}
 }
 
+// countAcquired may be called only by the goroutine that acquires.
+func (p *pool[T]) countAcquired() int { return p.createdCount - len(p.free) }
+
 func (p *pool[T]) release(item T) { p.free <- item }

@@ -16,7 +16,7 @@ import (
 // The receiver reads ahead by at most chunkCount buffers of chunkSize bytes.
 const (
 	chunkSize  = 256 << 10
-	chunkCount = 12
+	chunkCount = batchCount + 6
 )
 
 // walMessageSize is MAX_SEND_SIZE of the walsender.
