@@ -3,6 +3,7 @@ package decode
 import (
 	"slices"
 
+	"pgfanout/internal/base/compression"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/decode/wal"
@@ -224,7 +225,7 @@ func (w *rowFileWriter) retireRowFiles() error {
 }
 
 // maxQueuedBlockCount limits the blocks that are being compressed.
-const maxQueuedBlockCount = 8
+const maxQueuedBlockCount = 2 * compression.Concurrency
 
 // blockCompressor compresses blocks on other goroutines. Its caller writes them, in order.
 type blockCompressor struct {

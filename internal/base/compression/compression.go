@@ -10,7 +10,7 @@ import (
 )
 
 // Concurrency is the number of blocks that are compressed at once.
-const Concurrency = 4
+const Concurrency = 8
 
 // The constructors fail only for invalid options.
 var (
