@@ -11,6 +11,8 @@ import (
 // most 255 bytes, and three bytes of pglz at most 273.
 const maxCompressionRatio = 255
 
+const pglzMoveSize = 16
+
 // GetRawSize returns the size of the payload of a value in FormPlain or FormCompressed.
 func GetRawSize(data []byte, form Form) int {
 	if form == FormCompressed && len(data) >= 4 {
@@ -70,9 +72,16 @@ func DecompressPGLZ(dst, src []byte) error {
 				return fmt.Errorf("%w: pglz match of length %d and distance %d at offset %d",
 					ErrMalformed, length, distance, written)
 			}
-			// A match may overlap its own output; each copy doubles the available period.
-			for start, end := written-distance, written+length; written < end; {
-				written += copy(dst[written:end], dst[start:written])
+			// Most matches are short. A move of fixed size needs no call, and later items overwrite its excess.
+			if length <= pglzMoveSize && length <= distance && len(dst)-written >= pglzMoveSize {
+				moved := [pglzMoveSize]byte(dst[written-distance:])
+				*(*[pglzMoveSize]byte)(dst[written:]) = moved
+				written += length
+			} else {
+				// A match may overlap its own output; each copy doubles the available period.
+				for start, end := written-distance, written+length; written < end; {
+					written += copy(dst[written:end], dst[start:written])
+				}
 			}
 			src = src[size:]
 		}

@@ -80,17 +80,11 @@ func appendJSONBContainer(dst, container []byte, depth, maxSize int) ([]byte, er
 	header := c.readStored(4)
 	count := header & jsonbSizeMask
 	keyCount := 0
-	opening := "["
-	closing := "]"
-	switch {
-	case header&jsonbIsObject != 0:
-		keyCount = count
-		opening = "{"
-		closing = "}"
-	case header&jsonbIsScalar != 0:
-		opening = ""
-		closing = ""
+	opening, closing := byte('['), byte(']')
+	if header&jsonbIsObject != 0 {
+		keyCount, opening, closing = count, '{', '}'
 	}
+	hasBrackets := header&(jsonbIsObject|jsonbIsScalar) != jsonbIsScalar
 	keys := jsonbIterator{entries: c.readBytes(4 * (keyCount + count))}
 	if c.hasFailed || depth > maxValueDepth {
 		return nil, newMalformedError("jsonb", container)
@@ -102,9 +96,13 @@ func appendJSONBContainer(dst, container []byte, depth, maxSize int) ([]byte, er
 			return nil, newMalformedError("jsonb", container)
 		}
 	}
-	dst = append(dst, opening...)
+	if hasBrackets {
+		dst = append(dst, opening)
+	}
 	for index := range count {
-		dst = appendSeparator(dst, index, ", ")
+		if index > 0 {
+			dst = append(dst, ',', ' ')
+		}
 		if keyCount > 0 {
 			_, key := keys.readChild()
 			dst = append(appendJSONString(dst, key), ": "...)
@@ -117,7 +115,10 @@ func appendJSONBContainer(dst, container []byte, depth, maxSize int) ([]byte, er
 			return nil, ErrTooLarge
 		}
 	}
-	return append(dst, closing...), nil
+	if hasBrackets {
+		dst = append(dst, closing)
+	}
+	return dst, nil
 }
 
 func appendJSONBChild(dst []byte, values *jsonbIterator, depth, maxSize int) ([]byte, error) {

@@ -63,7 +63,7 @@ func appendNumericText(dst, data []byte) ([]byte, error) {
 	default:
 		c.fail()
 	}
-	getDigit := func(power int) uint64 {
+	getDigit := func(power int) uint16 {
 		offset := 2 * (weight - power)
 		if offset < 0 || offset >= len(digits) {
 			return 0
@@ -72,21 +72,33 @@ func appendNumericText(dst, data []byte) ([]byte, error) {
 		if digit >= numericBase {
 			c.fail()
 		}
-		return uint64(digit)
+		return digit
 	}
-	dst = appendPadded(dst, getDigit(max(weight, 0)), 1)
+	first := getDigit(max(weight, 0))
+	text := formatNumericDigit(first)
+	for index, limit := range [...]uint16{1000, 100, 10, 0} {
+		if first >= limit { // omits leading zeros
+			dst = append(dst, text[index])
+		}
+	}
 	for power := weight - 1; power >= 0; power-- {
-		dst = appendPadded(dst, getDigit(power), numericBaseWidth)
+		text = formatNumericDigit(getDigit(power))
+		dst = append(dst, text[0], text[1], text[2], text[3])
 	}
 	if scale > 0 {
 		dst = append(dst, '.')
 		end := len(dst) + scale
 		for power := -1; len(dst) < end; power-- {
-			dst = appendPadded(dst, getDigit(power), numericBaseWidth)
+			text = formatNumericDigit(getDigit(power))
+			dst = append(dst, text[0], text[1], text[2], text[3])
 		}
 		dst = dst[:end]
 	}
 	return c.finish(dst, "numeric")
+}
+
+func formatNumericDigit(digit uint16) [numericBaseWidth]byte {
+	return [...]byte{'0' + byte(digit/1000), '0' + byte(digit/100%10), '0' + byte(digit/10%10), '0' + byte(digit%10)}
 }
 
 // appendStoredNumericText appends the text of the numeric, with its varlena header, that begins src.
