@@ -179,7 +179,7 @@ func (p *bufferPool) createFile() (*spillFile, error) {
 }
 
 // read passes the bytes of a buffer from start to end (exclusive) to consume, in pieces that are
-// valid only during the call. consume may write to other buffers, but must not call read.
+// valid only during the call. consume may read and write other buffers.
 func (p *bufferPool) read(b *buffer, start, end int64, consume func(piece []byte) error) error {
 	position := b.spilledSize
 	if start < position {
@@ -187,12 +187,15 @@ func (p *bufferPool) read(b *buffer, start, end int64, consume func(piece []byte
 		if err != nil {
 			return err
 		}
+		scratch := p.readScratch
+		p.readScratch = nil // a call from consume needs its own
+		defer func() { p.readScratch = scratch }()
 		for position -= length; len(extents) > 0 && position < end; extents = extents[1:] {
-			p.readScratch = slices.Grow(p.readScratch[:0], int(extents[0].length))[:extents[0].length]
-			if err := b.file.readExtent(p.readScratch, extents[0]); err != nil {
+			scratch = slices.Grow(scratch[:0], int(extents[0].length))[:extents[0].length]
+			if err := b.file.readExtent(scratch, extents[0]); err != nil {
 				return err
 			}
-			if err := consume(clipPiece(p.readScratch, start-position, end-position)); err != nil {
+			if err := consume(clipPiece(scratch, start-position, end-position)); err != nil {
 				return err
 			}
 			position += extents[0].length

@@ -114,8 +114,7 @@ func (t *transaction) findRowTable(message entry.Message) *schema.Table {
 	if !message.GetKind().IsRow() {
 		return nil
 	}
-	row, _ := entry.ParseRow(message) // no descriptor has the ID of the zero Row
-	return t.tables.find(row.Table)
+	return t.tables.find(entry.GetRowTable(message))
 }
 
 // finishBlock moves the rows of t.block to t.changes, as a RowBlock message unless they are few.

@@ -87,26 +87,32 @@ func (s *transactionStore) visitCommittedMessages(t *transaction, subXIDs []pg.X
 // visitMessages calls setWriter for each writer message of a buffer, and visit for each other message.
 func (s *transactionStore) visitMessages(b *buffer, setWriter func(pg.XID), visit func(entry.Message) error) error {
 	assembly := s.assembly
+	visitMessage := func(message entry.Message) error {
+		if message.GetKind() != messageWriter || len(message) != writerMessageSize {
+			return visit(message)
+		}
+		setWriter(pg.XID(binary.LittleEndian.Uint32(message.GetBody())))
+		return nil
+	}
 	err := s.buffers.read(b, 0, b.getSize(), func(piece []byte) error {
-		assembly = append(assembly, piece...)
-		rest := assembly
-		for {
-			message, next, cutErr := entry.CutMessage(rest)
-			if cutErr != nil {
-				break // The next piece continues the message.
+		for len(piece) > 0 {
+			if size := entry.PeekMessageSize(piece); len(assembly) == 0 && size > 0 && size <= len(piece) {
+				if err := visitMessage(piece[:size]); err != nil {
+					return err
+				}
+				piece = piece[size:]
+				continue
 			}
-			rest = next
-			if message.GetKind() == messageWriter && len(message) == writerMessageSize {
-				setWriter(pg.XID(binary.LittleEndian.Uint32(message.GetBody())))
-			} else if err := visit(message); err != nil {
-				return err
+			// The message spans pieces. Its header is assembled first, and then its body.
+			size := max(entry.PeekMessageSize(assembly), entry.MessageHeaderSize)
+			length := min(size-len(assembly), len(piece))
+			assembly, piece = append(growRowBuffer(&s.reservation, assembly, size-len(assembly)), piece[:length]...), piece[length:]
+			if len(assembly) == entry.PeekMessageSize(assembly) {
+				if err := visitMessage(assembly); err != nil {
+					return err
+				}
+				assembly = trimScratch(assembly)
 			}
-		}
-		if len(rest) < len(assembly) {
-			assembly = append(trimScratch(assembly), rest...)
-		}
-		if size := entry.PeekMessageSize(assembly); size > cap(assembly) {
-			assembly = growRowBuffer(&s.reservation, assembly, size+maxExtentLength)
 		}
 		return nil
 	})

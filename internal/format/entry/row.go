@@ -142,6 +142,14 @@ func FinishOldTuple(dst []byte, start int) {
 	binary.LittleEndian.PutUint32(dst[offset:], uint32(len(dst)-offset-OldLengthSize))
 }
 
+// GetRowTable returns the table of a row message, or 0 if the message is truncated.
+func GetRowTable(message Message) schema.TableID {
+	if body := message.GetBody(); len(body) >= TableIDSize {
+		return schema.TableID(binary.LittleEndian.Uint64(body))
+	}
+	return 0
+}
+
 // ParseRow decodes an Insert, Update or Delete message. The tuples alias the message.
 func ParseRow(message Message) (Row, error) {
 	body := message.GetBody()
