@@ -47,6 +47,8 @@ The roofline is the relay's CPU time divided by 8, although the walsender needs 
 The highest lag behind the unpublished load fell from 3.0–8.9 s to 9–13 ms. A million freight transactions were decoded at 958,000 to 1,295,000 txn/s instead of
 797,000 to 815,000, for 2% to 22% more CPU time, because a record that is converted ahead is parsed twice.
 
+The lag at 2,000 txn/s did not change: p50 was 1.86 to 2.85 ms, and 1.74 to 2.80 ms without these changes. Both exceed the 1.32 to 1.38 ms of 10f5c061, measured on another machine.
+
 Each change's own gain, as the median seconds of three runs at scale 0.25:
 
 | Cumulative changes | COPY | Numerics | jsonb | pglz |
