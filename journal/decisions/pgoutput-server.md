@@ -30,7 +30,7 @@ row filters. The first version gave a partition's rows the partition's key, as a
 a key that is unique only within a partition would mislead a client that compacts by key.
 
 **A verdict reads its Prepare entry when it needs that.** The prototype's design rebuilt the set of pending PREPAREs from `restart_lsn` at each start, which reads
-the whole log since the oldest prepared transaction. A seek for each such verdict makes a start independent of that age. Whether an earlier stream has sent the PREPARE is decided by projecting it again.
+the whole log since the oldest prepared transaction. A seek for each such verdict makes a start independent of that age. Whether the client had to skip the PREPARE is decided by projecting it again.
 
 **A PREPARE from before two-phase commit was enabled arrives as an ordinary transaction.** PostgreSQL sends the PREPARE directly before
 its Commit Prepared. A subscriber that fails between the two would then receive a GID that it already has. An ordinary transaction is atomic, and needs no second code path.
@@ -75,3 +75,19 @@ Change-data-capture tools also need these, for which the log lacks the first thr
 3. The LSN of each row and of a transaction's first record, the flag `CASCADE`, and `relreplident`.
 4. `pg_create_logical_replication_slot`, `pg_drop_replication_slot` and `pg_replication_slot_advance` in the schema `pgfanout_consumers`. Unlike the view, they need a proof that the caller is the
    slot's consumer. The setting `pgfanout.consumer` is none, because any role can set it.
+
+## Independent test
+
+A model that had not written the server followed the manual on a PostgreSQL 18 publisher with two relays. Seven built-in subscriptions on 15 and 18 used
+`two_phase`, `binary`, `streaming`, a row filter, a column list and partitions, beside `pg_recvlogical`. During 150 transactions a second, of which 40% were prepared,
+it killed both relays and the clients, restarted the publisher and the subscribers, and ran DDL. Checksums of the final rows were equal.
+A wrong password, another consumer's slot and another consumer's publication were refused. The remedies for a blocked and a lost slot worked.
+
+**One loss was found.** The stream omitted a PREPARE without a published change, and decided again at the verdict, with the publications that the client named then.
+After `ALTER SUBSCRIPTION ... DROP PUBLICATION` between the two, the subscriber never received COMMIT PREPARED, and stayed prepared while its slot advanced.
+After `ADD PUBLICATION`, it failed forever on the verdict of an unknown GID. The stream now sends every PREPARE, as pgoutput does, so no state of the client's publications is needed.
+Storing the publications of each range of LSNs in the slot was rejected, because the client's start position decides which range it has received.
+`TestPublicationsChangeBetweenPrepareAndVerdict` failed before the change.
+
+Not changed: `check` reports a partitioned table as outside the publications if only its partitions are published, as without `publish_via_partition_root`.
+TLS and a publisher failover were not tried.

@@ -157,3 +157,26 @@ func TestSubscriberWithOtherEncoding(t *testing.T) {
 	f.waitForValue(subscriber, notesSQL, toLatin1("é ü ö"))
 	f.waitForSlot("sizes", protocol.StateStreaming, 0)
 }
+
+// A subscriber must receive the verdict of exactly those transactions that it has prepared, whichever publications it names later.
+func TestPublicationsChangeBetweenPrepareAndVerdict(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, topology.Options{Schema: itemSchema, PublisherSQL: itemPublications}, "items", "secrets")
+	subscriber := f.createSubscriber(pgserver.Options{}, itemSchema)
+	f.createSubscription(subscriber, "items", "items", "two_phase = true")
+	f.waitUntilSynchronized(subscriber)
+	f.Publisher.MustExec(t, "BEGIN; INSERT INTO secret VALUES (1); PREPARE TRANSACTION 'outside'")
+	f.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1); PREPARE TRANSACTION 'inside'")
+	f.Publisher.MustExec(t, "INSERT INTO item VALUES (2)")
+	f.waitForValue(subscriber, "SELECT count(*) FROM item", "1")
+
+	workerPID := subscriber.MustQueryText(t, "SELECT pid::text FROM pg_stat_subscription")
+	subscriber.MustExec(t, "ALTER SUBSCRIPTION items SET PUBLICATION secrets WITH (copy_data = false)")
+	f.waitForValue(subscriber, "SELECT pid <> "+workerPID+" FROM pg_stat_subscription", "true")
+	f.Publisher.MustExec(t, "COMMIT PREPARED 'inside'")
+	f.Publisher.MustExec(t, "COMMIT PREPARED 'outside'")
+	f.Publisher.MustExec(t, "INSERT INTO secret VALUES (2)")
+	f.waitForValue(subscriber, "SELECT string_agg(id::text, ' ') FROM secret", "2")
+	f.waitForValue(subscriber, "SELECT count(*) FROM item", "2")
+	f.waitForValue(subscriber, "SELECT count(*) FROM pg_prepared_xacts", "0")
+}

@@ -80,7 +80,7 @@ func TestPreparedTransactions(t *testing.T) {
 	prepare("rollback", "INSERT INTO item VALUES (6)")
 	prepare("outside", "INSERT INTO secret VALUES (1)")
 	prepared := f.readAll(client)
-	f.requireMessages(prepared, "b I5 P b I6 P")
+	f.requireMessages(prepared, "b I5 P b I6 P b P")
 
 	restartStream(textOptions) // the slot keeps two-phase commit
 	for _, verdict := range []string{"COMMIT PREPARED 'outside'", "COMMIT PREPARED 'one_phase'", "COMMIT PREPARED 'commit'",
@@ -88,8 +88,8 @@ func TestPreparedTransactions(t *testing.T) {
 		f.Publisher.MustExec(t, verdict)
 	}
 	verdicts := f.readAll(client)
-	f.requireMessages(verdicts, "B I2 C K r B I1 C")
-	prepareMessage, rollback := prepared[len(prepared)-1].Data, findMessage(verdicts, 'r').Data
+	f.requireMessages(verdicts, "K B I2 C K r B I1 C")
+	prepareMessage, rollback := prepared[len(prepared)-3].Data, findMessage(verdicts, 'r').Data
 	if !slices.Equal(prepareMessage[10:18], rollback[2:10]) || !slices.Equal(prepareMessage[18:26], rollback[18:26]) || !strings.HasSuffix(string(rollback), "rollback\x00") {
 		t.Fatalf("Rollback Prepared %q lacks the end LSN, the time or the GID of Prepare %q", rollback, prepareMessage)
 	}

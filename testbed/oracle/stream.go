@@ -134,6 +134,8 @@ type StreamComparison struct {
 func (c *StreamComparison) Compare(expected, actual []StreamTransaction) error {
 	c.verdicts = findVerdicts(expected)
 	isSent := map[string]bool{} // by the GID of the last PREPARE
+	// pgoutput omits some or all messages of a prepared transaction that has written nothing to WAL.
+	isRowless := map[string]bool{}
 	var differences []error
 	for len(expected)+len(actual) > 0 && len(differences) < maxDifferenceCount {
 		var native, served StreamTransaction
@@ -145,6 +147,10 @@ func (c *StreamComparison) Compare(expected, actual []StreamTransaction) error {
 		}
 		var err error
 		switch isServed := served.Outcome.Data != nil; {
+		case served.Begin.Data != nil && served.getKind() == 'P' && len(served.Changes) == 0 && native.Begin.Data == nil:
+			isRowless[served.getGID()] = true
+		case isServed && served.Begin.Data == nil && isRowless[served.getGID()]:
+			delete(isRowless, served.getGID())
 		case native.Outcome.Data == nil && len(served.Changes) > 0:
 			err = c.exemptDifference(&served, fmt.Errorf("unexpected %s: %s", &served, served.Changes[0]))
 		case native.Outcome.Data == nil:

@@ -23,7 +23,7 @@ const (
 
 // prepareTracker holds what a stream knows about the Prepare entries that it has read, until their verdicts.
 type prepareTracker struct {
-	// sent has the header of each entry that the client has received, and nil for each that had no published change.
+	// sent has the header of each entry that the client has received.
 	sent map[pg.LSN]*entry.Header
 	// buffers has the contents of the entries that are sent at their verdicts, without Table messages.
 	buffers      map[pg.LSN][]byte
@@ -34,12 +34,6 @@ type prepareTracker struct {
 
 func newPrepareTracker() prepareTracker {
 	return prepareTracker{sent: map[pg.LSN]*entry.Header{}, buffers: map[pg.LSN][]byte{}}
-}
-
-func (t *prepareTracker) recordSent(header *entry.Header, hasChanges bool) {
-	if t.sent[header.LSN] = nil; hasChanges {
-		t.sent[header.LSN] = new(*header)
-	}
 }
 
 func (t *prepareTracker) startBuffer() {
@@ -108,8 +102,8 @@ func (s *stream) sendDeferred(ctx context.Context) (err error) {
 	return s.transaction.finishTransaction()
 }
 
-// findSentPrepare returns the header of a Prepare entry below the start if an earlier stream has sent that entry, or else nil.
-// It repeats what that stream did, and discards the messages.
+// findSentPrepare returns the header of a Prepare entry below the start, or nil if the client had to skip that entry.
+// It repeats what the earlier stream did, and discards the messages.
 func (s *stream) findSentPrepare(ctx context.Context, prepareLSN pg.LSN) (*entry.Header, error) {
 	w := &transactionWriter{projector: publication.NewProjector(s.Publications), output: newOutput(discardingClient{}, s.Options), toastValues: s.ToastValues}
 	defer w.reservation.Release()
@@ -119,8 +113,6 @@ func (s *stream) findSentPrepare(ctx context.Context, prepareLSN pg.LSN) (*entry
 		return w.header, nil
 	case errors.As(err, new(*failure.Error)): // the client has skipped the entry
 		return nil, nil
-	case !w.isBegun:
-		return nil, err
 	default:
 		return w.header, err
 	}

@@ -1,9 +1,9 @@
 // Package changestream converts the change log to the pgoutput messages of one client.
 //
 // An entry is sent if its record starts at or above the start position, so a client may resume at the end of its last commit,
-// or one byte above that commit's start. A transaction without a published change is omitted, also if it is prepared.
+// or one byte above that commit's start. A transaction without a published change is omitted, unless it is sent at its PREPARE.
 //
-// A Prepare entry from TwoPhaseLSN on is sent at once, and its verdict only if the entry had a published change. The rows of any
+// A Prepare entry from TwoPhaseLSN on is sent at once, and so is its verdict, because a client may change its publications between them. The rows of any
 // other Prepare entry are sent as an ordinary transaction at its COMMIT PREPARED. A verdict whose Prepare entry precedes the
 // stream reads that entry from the log, so starting a stream costs nothing, however old the oldest prepared transaction is.
 package changestream
@@ -194,7 +194,7 @@ func (s *stream) endEntry(ctx context.Context) (err error) {
 	case header.Kind == entry.Commit:
 		err = s.transaction.finishTransaction()
 	case header.Kind == entry.Prepare && s.isSending:
-		s.prepares.recordSent(header, s.transaction.isBegun)
+		s.prepares.sent[header.LSN] = new(*header)
 		err = s.transaction.finishTransaction()
 	case header.Kind == entry.Prepare:
 		s.prepares.finishBuffer(header.LSN)

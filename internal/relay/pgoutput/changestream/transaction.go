@@ -29,9 +29,22 @@ func (w *transactionWriter) startTransaction(header *entry.Header, previous, sta
 	w.projector.SetStates(previous, state)
 }
 
-func (w *transactionWriter) finishTransaction() error {
-	if !w.isBegun {
+// sendBegin does nothing if the client has the Begin message.
+func (w *transactionWriter) sendBegin() error {
+	if w.isBegun {
 		return nil
+	}
+	w.isBegun, w.progress.Anchor = true, w.header.GetAnchor()
+	return w.encoder.AppendBegin(w.header)
+}
+
+// finishTransaction omits a transaction without a published change, unless its entry is a Prepare.
+func (w *transactionWriter) finishTransaction() error {
+	if !w.isBegun && w.header.Kind != entry.Prepare {
+		return nil
+	}
+	if err := w.sendBegin(); err != nil {
+		return err
 	}
 	w.progress.TransactionCount++
 	return w.encoder.AppendEnd(w.header)
@@ -69,11 +82,8 @@ func (w *transactionWriter) applyPreparedSchema(message entry.Message) error {
 
 // describeTable precedes a change of a table.
 func (w *transactionWriter) describeTable(projection *publication.Projection) error {
-	if !w.isBegun {
-		w.isBegun, w.progress.Anchor = true, w.header.GetAnchor()
-		if err := w.encoder.AppendBegin(w.header); err != nil {
-			return err
-		}
+	if err := w.sendBegin(); err != nil {
+		return err
 	}
 	return w.encoder.DescribeTable(projection.Table, projection.ReplicaIdentity)
 }
