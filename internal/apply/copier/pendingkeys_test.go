@@ -235,3 +235,27 @@ func TestCopyBehindOldPreparedTransactions(t *testing.T) {
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'overlapping'")
 	top.RequireConverged(t)
 }
+
+// The stream gives a stored row a new key after the snapshot, so the staged row of the old key conflicts with it in the second unique index.
+func TestEarlyInsertionSkipsMovedUniqueValue(t *testing.T) {
+	for name, subscriberSQL := range map[string]string{"superuser": "", "owner": ownerSQL} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := createTopology(t, topology.Options{
+				Schema:       itemSchema + "CREATE UNIQUE INDEX ON item (quantity);",
+				PublisherSQL: "INSERT INTO item SELECT id, id FROM generate_series(1, 20000) id; CREATE PUBLICATION items FOR TABLE other, item WHERE (id <= 100)",
+			}, topology.Subscription{Schema: slowItemSchema + "CREATE UNIQUE INDEX ON item (quantity);" + subscriberSQL})
+			startAndConverge(t, top)
+			stopWriter := repeatUntilStopped(t, top.Publisher, func(conn *pgx.Conn) error {
+				_, err := conn.Exec(t.Context(), "UPDATE item SET id = -abs(id) - 1 FROM pg_sleep(0.002) WHERE quantity = 1")
+				return err
+			})
+			top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE other, item")
+			waitForRow(t, subscriber.Database, "item WHERE id = 19999")
+			stopWriter()
+			top.RequireConverged(t)
+			requireLog(t, subscriber, "continuing a copy that was compared", true)
+			requireLog(t, subscriber, "is undone", false)
+			requireText(t, subscriber.Database, "SELECT count(*) FROM pgfanout.saved_rows", "0")
+		})
+	}
+}

@@ -114,10 +114,15 @@ func (s keyedStatements) buildOwnRowDeletion() string {
 	return s.confineLookups("DELETE FROM " + s.name + " t WHERE " + isOwnRowSQL + " AND " + s.formatPendingCondition("t"))
 }
 
-// buildInsertion inserts the staged rows that satisfy condition, unless the table has their keys.
+// buildInsertion inserts the staged rows that satisfy condition, unless the table has their keys. It skips a row that conflicts in another
+// unique index, as when the stream has changed a row's key after the snapshot. The key of a skipped row is or becomes pending.
 func (s keyedStatements) buildInsertion(condition string) string {
-	return s.confineLookups(fmt.Sprintf("%s SELECT * FROM %s WHERE %s AND NOT EXISTS (SELECT FROM %s t WHERE %s OFFSET 0)",
-		s.getInsertPrefix(), s.source, condition, s.name, s.formatKeyCondition("t", "s")))
+	sql := fmt.Sprintf("%s SELECT * FROM %s WHERE %s AND NOT EXISTS (SELECT FROM %s t WHERE %s OFFSET 0)",
+		s.getInsertPrefix(), s.source, condition, s.name, s.formatKeyCondition("t", "s"))
+	if s.HasOtherUniqueIndex && len(s.DeferrableKeys) == 0 && !s.refusesMerge { // PostgreSQL rejects ON CONFLICT beside a deferrable constraint or a rule
+		sql += " ON CONFLICT DO NOTHING"
+	}
+	return s.confineLookups(sql)
 }
 
 // ListComparisonStatements reads both tables, and adds the keys that differ to the pending keys.
