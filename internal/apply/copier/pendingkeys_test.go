@@ -259,3 +259,21 @@ func TestEarlyInsertionSkipsMovedUniqueValue(t *testing.T) {
 		})
 	}
 }
+
+// In an empty partition, the planner finds both indexes equally cheap. A lookup by region alone must not read the rows that its statement has inserted.
+func TestEarlyInsertionIntoEmptyPartitionIsLinear(t *testing.T) {
+	top, subscriber := createTopology(t, topology.Options{
+		Schema: `CREATE TABLE item (region int, id int, quantity int, PRIMARY KEY (region, id)) PARTITION BY LIST (region); CREATE INDEX ON item (region, quantity);
+			CREATE TABLE item_0 PARTITION OF item FOR VALUES IN (0); CREATE TABLE item_1 PARTITION OF item FOR VALUES IN (1);`,
+		PublisherSQL: `INSERT INTO item SELECT id % 2, id, id FROM generate_series(1, 4000) id;
+			CREATE PUBLICATION items FOR TABLE item WHERE (region = 0) WITH (publish_via_partition_root)`,
+	}, topology.Subscription{})
+	startAndConverge(t, top)
+	subscriber.MustExec(t, `ANALYZE item; CREATE TABLE read_counts (row_count bigint); CREATE FUNCTION public.count_reads() RETURNS trigger LANGUAGE plpgsql
+			AS 'BEGIN INSERT INTO public.read_counts SELECT pg_stat_get_xact_tuples_returned(''public.item_1_region_quantity_idx''::regclass); RETURN NULL; END';
+		CREATE TRIGGER count_reads AFTER INSERT ON pgfanout.copies EXECUTE FUNCTION public.count_reads(); ALTER TABLE pgfanout.copies ENABLE ALWAYS TRIGGER count_reads`)
+	top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE item")
+	top.RequireConverged(t)
+	requireLog(t, subscriber, "continuing a copy that was compared", true)
+	requireText(t, subscriber.Database, "SELECT greatest(row_count, 10000) FROM read_counts", "10000")
+}

@@ -116,8 +116,12 @@ func (s keyedStatements) buildOwnRowDeletion() string {
 
 // buildInsertion inserts the staged rows that satisfy condition, unless the table has their keys. It skips a row that conflicts in another
 // unique index, as when the stream has changed a row's key after the snapshot. The key of a skipped row is or becomes pending.
+//
+// The count completes all lookups before the first insertion. Their plan is for the earlier size of each partition, and in an
+// empty one may use an index on a part of the key, so each lookup would read all rows that the statement has inserted.
 func (s keyedStatements) buildInsertion(condition string) string {
-	sql := fmt.Sprintf("%s SELECT * FROM %s WHERE %s AND NOT EXISTS (SELECT FROM %s t WHERE %s OFFSET 0)",
+	sql := fmt.Sprintf(`%s WITH absent AS MATERIALIZED (SELECT * FROM %s WHERE %s AND NOT EXISTS (SELECT FROM %s t WHERE %s OFFSET 0))
+		SELECT * FROM absent WHERE (SELECT pg_catalog.count(*) FROM absent) > 0`,
 		s.getInsertPrefix(), s.source, condition, s.name, s.formatKeyCondition("t", "s"))
 	if s.HasOtherUniqueIndex && len(s.DeferrableKeys) == 0 && !s.refusesMerge { // PostgreSQL rejects ON CONFLICT beside a deferrable constraint or a rule
 		sql += " ON CONFLICT DO NOTHING"
