@@ -47,3 +47,17 @@ Other mistakes:
 
 The copy takes longer, because one backend inserts into an indexed table, where a swap or a rebuild built the indexes afterwards. The open transaction prevents pruning for that time.
 In the run of the first version, the added table took 257 s, and the widened filter 336 s.
+
+## Independent test
+
+A model that had not written the code ran 87 copies (added table, widened filter, `resync --table`) of 100,000 or 200,000 rows on PostgreSQL 15 and 18. The load had inserts, updates of keys, exchanged unique values,
+deletes, TOAST values, `TRUNCATE`, added columns and eight clients with prepared transactions. The tables had a foreign key, and variously an ordinary owner, a subscriber-only column, a second unique index and partitions.
+The applier and the relay were killed, and the subscriber was crashed, in every phase but `catching_up`, which was too short to hit. Every copy that ended had the publisher's rows, and a concurrent reader never saw a part of one.
+
+| Finding | Result |
+|---|---|
+| With a second unique index, one key that the stream changed after the snapshot made the early insertion fail, so all missing rows were inserted during the pause. | The insertion has `ON CONFLICT DO NOTHING` for such a table, and the key stays pending. PostgreSQL rejects that clause beside a deferrable constraint or a rule, so those tables keep the fallback. |
+| In an empty partition, the lookup of the early insertion used another index that starts with a key column. 2,000 rows read 1,999,000 index entries, and one copy of 200,000 rows had not ended after 100 s. | The statement completes its lookups before it inserts. The stream's ordered lookup was not tried, because this plan is correct for the size that the lookups now see. |
+| The stream deletes a key after the snapshot, the early insertion adds it, and the stream inserts it again and waits. With 300 hot keys, one copy used up its three attempts. | Not changed. The copy is correct, but the pause then includes the missing rows. The manual names the case. |
+
+The tests of the swap beside the stream had been deleted with that swap. `TestOpenReaderDoesNotDelayAddedTable` covers the open reader of one of them again.

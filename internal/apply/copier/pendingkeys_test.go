@@ -277,3 +277,15 @@ func TestEarlyInsertionIntoEmptyPartitionIsLinear(t *testing.T) {
 	requireLog(t, subscriber, "continuing a copy that was compared", true)
 	requireText(t, subscriber.Database, "SELECT greatest(row_count, 10000) FROM read_counts", "10000")
 }
+
+// The copy commits while a reader's transaction keeps its lock on the table.
+func TestOpenReaderDoesNotDelayAddedTable(t *testing.T) {
+	top, subscriber := createTopology(t,
+		topology.Options{Schema: itemSchema, PublisherSQL: largeItemRows + "CREATE PUBLICATION items FOR TABLE other"}, topology.Subscription{})
+	startAndConverge(t, top)
+	pgserver.MustExec(t, subscriber.ConnectForTest(t), "BEGIN; TABLE item")
+	top.Publisher.MustExec(t, "ALTER PUBLICATION items ADD TABLE item")
+	top.RequireConverged(t)
+	requireLog(t, subscriber, "is undone", false)
+	requireLog(t, subscriber, "level=ERROR", false)
+}
