@@ -90,4 +90,4 @@ Storing the publications of each range of LSNs in the slot was rejected, because
 `TestPublicationsChangeBetweenPrepareAndVerdict` failed before the change.
 
 Not changed: `check` reports a partitioned table as outside the publications if only its partitions are published, as without `publish_via_partition_root`.
-TLS and a publisher failover were not tried.
+After the change, the rows were also equal after a synchronous failover over TLS, with a transaction in doubt. An asynchronous failover was not tried.
