@@ -23,6 +23,8 @@ and `status` reached no relay. Reading the code gave four more causes, which wer
 
 ## Not done
 
+- **1,000 real appliers still do not start on one machine of 32 cores.** In one run of 5f716920, at least 708 were current at one moment, but the machine was saturated,
+  hundreds alternated with `disconnected`, and the run ended after 190 s, before any load. It was not profiled. The idle cost of the running appliers and their backends is the first suspect.
 - An idle applier of a small deployment runs about 40 transactions a second on its subscriber. Less than one needs checks on demand: `wait` would have to reach the applier through its stream.
 - `up` still runs one process for each applier. An idle one has 16 MiB of private memory, and 7 MiB with `GOGC=20`, so 200 processes cannot fit in 1 GiB.
   One process for all needs recovery from panics at about 25 places that start goroutines, and a way to abandon an applier whose panic has left a mutex locked.

@@ -27,6 +27,10 @@ Heartbeats, `IsResolved` and repeated Table messages already depended on timing.
 no entries for NULL, no old tuple of an UPDATE, no invalidation after DDL, no check for a gap between chunks, and an AND with a fallible first operand.
 With the threshold of 32 readers removed, 42 scenarios of row filters passed. The test has no partitioned table.
 
+## Gain
+
+In one run on 32 idle cores, `BenchmarkThousandStreams` took 192 µs of CPU time for each commit without the router, and 9.8 µs with it. It has no network.
+
 ## Costs
 
 - Up to 32 readers nothing is routed, so the 14 streams of freight keep their path and their latency.
