@@ -2,30 +2,52 @@
 
 `testbed/bugs/list.tsv` has every open script. This file has the rest. "By reading" means that nobody has reproduced the case.
 
-## Wrong answers and privileges, due before any speed work
+## Remaining wrong answers and privileges
 
 | Case | State |
 |---|---|
-| Two columns exchange their names between the publication of a root and that of its leaves, and a `resync` skips the switch, `schema_changes` is `"none"`, or the departed table has left the tree | No script. The stream's case is fixed; see [the remaining cases](decisions/column-and-label-identities.md#exchange-between-a-root-and-its-leaves). |
-| A rewrite that converts or lacks the key does not save a local row if its own transaction inserts a row with equal unconverted values | No script; see [saved rows](decisions/saved-rows.md). |
-| The owner of a schema replaces a superuser's table in it, and the new table's function runs as the applier's role in a `COPY` or in the write of a partitioned table | Open script `schema_owner_replaces_table`; see [the options](decisions/confinement-roles.md#the-owner-of-a-schema). |
-| A TOAST value's OID is reused by a value of equal size, between two transactions that were open at the move | By reading; see [TOAST values](decisions/toast-values.md). |
-| A first or added-table copy is visible for 0.1 to 0.7 s without the GID of a transaction in doubt that updates copied rows or fires triggers | As in 0.3.0 and 0.4.0. No later commit is applied meanwhile, but the copy itself can contain later commits. `docs/guarantees.md` states it. |
-| `status` exits with 0 and shows `copying` during the automatic copy of a changed file | As for any copy; `wait` does not succeed. |
-| A publisher that was abandoned before the upgrade has no epoch; an `INHERIT` that 0.2.0 missed between flat tables is found only by `verify --schema` | The changelog has the step for the first. |
+| Before PostgreSQL 15.20, 16.16, 17.12 and 18.7, the owner of a schema renames it just as a `TRUNCATE`, DDL, a copy or `repair` starts, and the applier's role is no superuser | A known issue without a script. PostgreSQL offers that role no lock; see [name guards](decisions/name-guards.md#what-remains), which also lists three narrower races, by reading. |
+| A first or added-table copy is visible for 0.1 to 0.7 s without the GID of a transaction in doubt that updates copied rows or fires triggers | A documented limit, with [a proof](bugs/gid-absent-after-copy.md) that the copy must precede that PREPARE. |
+| With `track_commit_timestamp = off`, an archive mixes in a clone's segments, and both changes of server fall on the end of a full segment at equal LSNs | Undetectable; `check` warns of the setting. See [the WAL archive](decisions/wal-archive.md). |
+| While an unlogged or foreign partition has rows of the slice, the state and its metric stay `streaming`, and `wait --lsn` succeeds | `wait`, `status` and `verify` exit with 7. |
+| A pgoutput client that starts at `0/0` gets no warning if its relay dies during an asynchronous failover | See [the pgoutput server](decisions/pgoutput-server.md). |
+
+## Speed: unmet targets
+
+All figures are medians of three alternating runs on 8 cores, in the production setup, unless noted.
+
+- **The rate with 5,000 transactions in doubt is not improved, and has no figure from `testbed bench in-doubt`.** A run takes about 6 minutes, and three runs reached a timeout of 260 s.
+  Hint bits, exact TIDs and the limit on 16 cores are not started. [Executor calls](decisions/executor-calls.md) has a profile and further ideas.
+- Before statements shared an executor call, freight's catch-up had fallen from 109,000 txn/s at 10f5c061 to 89,000, and the median lag at light load had risen from 1.37 to 2.30 ms.
+  That change alone gained 20% (73,974 to 88,540 txn/s, with overlapping ranges) and lowered the lag from 2.38 to 1.47 ms, in another run. The present code has not been compared with 10f5c061, and the README and `docs/performance.md` predate the change.
+- The relay reads `jsonb` at 1.8 times the publisher's rate and `COPY` at 0.76 times, against a target of 2. The decoder's goroutine limits `COPY`.
+- Not started: subscriber triggers on an owner's table, unique and exclusion constraints, the start of a catch-up, thousands of tables, cold data, and small commits behind a large transaction.
+  `cold-data` and `behind-*` have run only at a small scale.
+- The relay still polls the standbys every 2 ms. Bursts showed no gain on a busy machine, and were reverted.
+- `default.pgo` predates parallel conversion and executor calls.
+
+## Unfinished capabilities
+
+| Subject | Done | Open |
+|---|---|---|
+| Copies | [Pending keys](decisions/pending-keys.md) for added tables, widened filters and `resync --table`; `repair --key` and `--conflict` | The pause of 2 s at 20 million rows is not confirmed: single runs before the last fixes gave 3.4 s, 9.4 s and a timeout, and later ones at 2 to 5 million rows 1.5 to 2 s. A key that is deleted and inserted again during the copy rolls back the early insertion, and after three attempts the pause includes the missing rows. A widened filter pauses for the whole copy once an UPDATE leaves the earlier filter. `repair` has not run behind 10 million rows, and keeps its old write path. Not started: the speed of a first copy, `resync --rewind`, changed `publications`, `copy_dsn`, a narrower filter, and a remaining time in the phase `comparing`. |
+| Failures | Standby appliers, asynchronous standbys, `restore_command`, `wait_for_lsn`, rolling upgrades | Not started: `upgrade-publisher`, and the production topology and checklist with Patroni on both sides. The alerts for standby appliers, standbys and unfinished upgrades have not been seen to fire. |
+| Many subscriptions | Routing by constants, a queue of first copies, `[subscription_defaults]`, `resync --lost`, the summary of `status`, a dashboard | **1,000 real appliers do not start on 32 cores:** about 700 were current, and hundreds kept returning to `disconnected` before any load. That was not profiled. An idle subscription costs about 1.1% of a core and 24 txn/s, against targets of 0.1% and 1. Each applier is still a process of 16 MiB. The backlog of a small slice is no faster. The Dockerfile has not been built. Routing has not run with partitions. |
+| pgoutput | The server, with real clients, and `pg_replication_slots` | Logical messages, origins, row LSNs and the SQL slot functions, without which Debezium cannot stream. The cost of sending empty PREPAREs is not measured. |
+| Structure | [The applier's packages](decisions/apply-packages.md), `relay/copysource`, the renames | Type compatibility, rename detection and the readers of the subscriber's catalog still exist several times. |
+| Manual | README, known issues, P3, `scale.md`, the changelog of 0.3.0 and 0.4.0 | `schema-changes.md` and the partition sections, the entries of 0.2.0 and 0.5.0, and the final check of the whole system. |
 
 ## Costs of the new mechanisms
 
 [The cost of proofs](decisions/cost-of-proofs.md) has the benchmark. The other figures are single runs on a busy machine.
 
-- Freight's catch-up with an ordinary owner is 18% slower than in 0.4.0. Every statement of such a table runs in an executor. Writing them directly is unsafe, because
+- Every statement of an ordinary owner's table runs in an executor. Writing them directly is unsafe, because
   `CREATE STATISTICS` and `CREATE INDEX CONCURRENTLY` race with any guard.
 - Every rewrite is staged, so that it can save local rows: `ALTER id TYPE bigint` of 500,000 rows took 6.4 s instead of 1.9 s. Two kinds of rewrite save **all** previous rows:
   an owner's table with an array of a domain, and a prepared rewrite without `CREATE` on the schema. A cheaper design is sketched in the decision's file.
 - A narrowed row filter saves every removed row. A key conversion moves retired values to the saved rows, unless other columns identify the row.
 - The relay's snapshots for TOAST values halve the maximum update rate of one hot row on the publisher, if any filtered table has such values.
 - A value that is moved and overwritten while all relays are down, or lost by `VACUUM FULL`, causes a copy of its table. Relays do not exchange values.
-- An added table is not swapped while a transaction stays prepared on the subscriber, so it pauses the stream for longer under two-phase load.
 - `pg_repack`, and `VACUUM FULL` of a table with only recent rows, cause a copy.
 - The write fence needs a pause of long prepared transactions on the slice's tables.
 
@@ -42,6 +64,15 @@
 - `verify` finds a `pg_lsn` inside a composite different between PostgreSQL 18 and 19, and skips a table with a pending TOAST move while the subscriber is stopped.
 - TimescaleDB before 2.29 is handled by reading its source. The real `safeupdate` library was not run.
 - The cursor that limits a backend's memory for rows above 8 MiB in an executor has no regression test.
+- Any role can create a view or column that depends on a function or row type of the schema `pgfanout`. `uninstall` then fails and names the object, and a later migration can fail too.
+- A publisher's failover erases the slot of a full `resync` that was issued while a relay waited for a standby. The subscription is `lost` until the command is repeated.
+- The warning about a suspended wait for standbys ends when the wait resumes, although the standby may still lack 4 s of released WAL.
+- An unused slot in `synchronized_standby_slots` stalls the relay, as it stalls built-in replication, also after a promotion.
+- With `track_commit_timestamp = off`, a restore from the archive across a switched segment needs `trusted_archive_lsn`. The production checklist must name that setting.
+- A role that is no superuser and lacks `pgfanout_confined` cannot copy or verify a table in a less privileged role's schema. `check` prints the SQL.
+- Oversized `jsonb` exponents in a table that is published during their transaction stop the subscription. They caused a copy before.
+- `check` warns that a partitioned root is outside a consumer's publications if only its partitions are published.
+- The applier's background poll can log `could not open relation with OID` beside a drop. It repeats the poll, but `testbed compat` counts that line as a defect (seen once, at seed 14).
 
 ## Tests
 
@@ -51,9 +82,11 @@
 - No mutation of the applier's time offsets made the case `check` of `TestTimeDefaultEqualsNowInTriggersAndChecks` fail.
 - The fixes that the independent tests produced have not been tested independently in turn.
 - The history checker has not been run independently against the promises since these changes.
-
-## Not started
-
-- The split of `internal/apply`, the move of the copy source out of `relay/stream`, the renames, and a new `default.pgo`.
-- Writing type compatibility, rename detection and the catalog readers once. The mechanisms added about 9,800 lines to `internal/` and deleted 2,300.
-- Speed at the peak, copies without a pause, standby appliers, asynchronous failover, `restore_command`, 1,000 subscribers, the `pgoutput` server, and the new manual.
+- No independent test has covered the name guards, the reuse of TOAST OIDs, `repair --key`, parallel conversion in the relay, executor calls of several statements, or the routing to many subscriptions.
+  The pgoutput server had 9 minutes, pending keys and the wait for standbys about 20 each.
+- Disabling the condition on deferred rows in the decoder's `release.go` fails none of its new tests.
+- Changed expectations that nobody has checked: segments that are filled instead of switched, and `trusted_archive_lsn`, in the archive tests.
+- The fault campaign has no fault for the write fence, the publisher's epoch, changed files or column identities. Its `outlast-retained-wal` fault has not run since the last change of the archive's checks.
+- `make demo`, `make test` and `scripts/install-clients` have not been run without root since the clients were added.
+- The setup of `relay/wide_unpublished_tables_exceed_relay_memory` exceeds its 80 s on a machine with a load above 70.
+- The independent scripts that drop the schema `pgfanout` by hand must now drop `pgfanout_executors` too. They have not been run since.
