@@ -89,4 +89,6 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - The fault campaign has no fault for the write fence, the publisher's epoch, changed files or column identities. Its `outlast-retained-wal` fault has not run since the last change of the archive's checks.
 - `make demo`, `make test` and `scripts/install-clients` have not been run without root since the clients were added.
 - The setup of `relay/wide_unpublished_tables_exceed_relay_memory` exceeds its 80 s on a machine with a load above 70.
+- A copy that `resync --table` has requested pairs the rows by the keys of its own snapshot, even if the publisher replaces the table once more after the request. `TestRandomCopies` met that once,
+  because it took a report of `status` from before the request for the end of that copy. It now uses `wait`.
 - The independent scripts that drop the schema `pgfanout` by hand must now drop `pgfanout_executors` too. They have not been run since.

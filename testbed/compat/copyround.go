@@ -180,10 +180,15 @@ func (r *copyRound) runFirstCopy(ctx context.Context, name string, hasRecurringD
 }
 
 func (r *copyRound) requestResync(ctx context.Context, flags ...string) error {
+	return r.repeatCommand(ctx, "resync", flags...)
+}
+
+// repeatCommand runs a command for the subscription until it exits with 0.
+func (r *copyRound) repeatCommand(ctx context.Context, command string, flags ...string) error {
 	return topology.WaitUntil(ctx, func(ctx context.Context) error {
-		result, err := r.top.RunCommand(ctx, append([]string{"resync", "copy"}, flags...)...)
+		result, err := r.top.RunCommand(ctx, append([]string{command, "copy"}, flags...)...)
 		if err == nil && result.ExitCode != 0 {
-			err = fmt.Errorf("resync: exit code %d: %s", result.ExitCode, result.Stderr)
+			err = fmt.Errorf("%s: exit code %d: %s", command, result.ExitCode, result.Stderr)
 		}
 		return err
 	})
@@ -243,7 +248,12 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 		isRepaired[code] = true
 		return errors.Join(r.subscriber.Applier.Start(), fmt.Errorf("expected state streaming and applied_lsn >= %s, actual %+v", lsn, actual))
 	})
-	if err = errors.Join(err, repairErr); err != nil {
+	if err = errors.Join(err, repairErr); err == nil && isRepaired[failure.CodeCopyRequired] {
+		// The applier's own retry can succeed before resync --table, and status then shows a report that precedes the request.
+		// The requested copy must end before the next step, or it would pair the rows of the next successor too.
+		err = r.repeatCommand(ctx, "wait", "--timeout", "10s")
+	}
+	if err != nil {
 		return err
 	}
 	return r.top.CompareSlices(ctx)
