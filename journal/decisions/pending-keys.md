@@ -61,3 +61,16 @@ The applier and the relay were killed, and the subscriber was crashed, in every 
 | The stream deletes a key after the snapshot, the early insertion adds it, and the stream inserts it again and waits. With 300 hot keys, one copy used up its three attempts. | Not changed. The copy is correct, but the pause then includes the missing rows. The manual names the case. |
 
 The tests of the swap beside the stream had been deleted with that swap. `TestOpenReaderDoesNotDelayAddedTable` covers the open reader of one of them again.
+
+## Twenty million rows
+
+`testbed scale copy-added` and `copy-widened` ran side by side at ce5f610d, on 32 otherwise idle cores with PostgreSQL 18 and 5,000 transactions in doubt. The rows were equal after every run.
+Each cell has the longest lag of another table, and in parentheses the duration of the copy, in seconds. All nine lags exceed the target of 2 s. Release 0.4.0 has no such scenario, and was not run.
+
+| Run | Added table | Widened filter | `resync --table` |
+|---|---|---|---|
+| 1 | 4.10 (244) | 9.48 (316) | 2.28 (100) |
+| 2 | 5.41 (226) | 8.22 (294) | 2.23 (88) |
+| 3, with a busy host | 3.87 (296) | 2.05 (402) | 3.28 (138) |
+
+The relay used at most 284 MiB, and the applier 152 MiB. The remaining pause has not been profiled.
