@@ -116,7 +116,7 @@ func (b *batcher) PlanPrepare(header *entry.Header, maxIndex schedule.CommitInde
 	prepare := &PrepareTransaction{Header: *header, LastSliceRemovalLSN: b.Tables.LastSliceRemovalLSN}
 	prepare.rows = plan.NewBatch(b.openSequence+1, b.replays.isRowByRow(time.Now()), changeCount)
 	if err := b.planBuffered(&b.preparePlanner, prepare.rows); err != nil {
-		return schedule.Changes{}, nil, err
+		return schedule.Changes{}, "", err
 	}
 	dependencies := prepare.rows.ListDependencies()
 	for index := range dependencies {
@@ -126,15 +126,15 @@ func (b *batcher) PlanPrepare(header *entry.Header, maxIndex schedule.CommitInde
 	if keyIndex := b.planner.GetDependency(keys); len(dependencies) == 0 || keyIndex > dependencies[len(dependencies)-1].Index {
 		dependencies = append(dependencies, schedule.Dependency{Index: keyIndex})
 	}
-	if keys = b.preparePlanner.TakeReleases(keys); len(keys) > maxPreparedKeyCount {
-		keys = nil
+	var encodedKeys order.Keys
+	if keys = b.preparePlanner.TakeReleases(keys); len(keys) <= maxPreparedKeyCount {
+		encodedKeys = order.Keys(plan.EncodeKeys(keys))
 	}
-	return schedule.Changes{Dependencies: dependencies, Payload: prepare}, keys, nil
+	return schedule.Changes{Dependencies: dependencies, Payload: prepare}, encodedKeys, nil
 }
 
 func (b *batcher) PlanVerdict(keys order.Keys, index schedule.CommitIndex) {
-	plannedKeys, _ := keys.([]plan.Key)
-	b.planner.AddVerdict(plannedKeys, index)
+	b.planner.AddVerdict(plan.DecodeKeys([]byte(keys)), index)
 }
 
 func (b *batcher) SubmitPrepare(lsn pg.LSN, dependency schedule.CommitIndex, changes schedule.Changes) {

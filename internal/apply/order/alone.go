@@ -14,7 +14,7 @@ func (s *Sequencer) applySerially() error {
 		return err
 	}
 	// The planner does not see the entry's keys.
-	s.session.Batcher.PlanVerdict(nil, schedule.GetVerdictIndex(s.sequence))
+	s.session.Batcher.PlanVerdict("", schedule.GetVerdictIndex(s.sequence))
 	if err := s.writeEntry(); err != nil {
 		s.isAborted = true
 		if conflict, isConflict := errors.AsType[*LockConflict](err); isConflict {

@@ -81,7 +81,7 @@ func (s *Sequencer) planPrepare() error {
 		return err
 	}
 	t := s.table.getTransaction(s.header.LSN)
-	t.keys = keys
+	t.Keys = keys
 	if t.isAhead() {
 		return nil
 	}
@@ -103,7 +103,7 @@ func (s *Sequencer) planVerdict(t *transaction) error {
 		s.closed.ReplayedVerdict = s.describeHeader()
 	}
 	s.addVerdict(s.closed, &s.header, t)
-	s.session.Batcher.PlanVerdict(t.keys, schedule.GetVerdictIndex(s.closed.Sequence))
+	s.session.Batcher.PlanVerdict(t.Keys, schedule.GetVerdictIndex(s.closed.Sequence))
 	if len(s.closed.VerdictGIDs) < maxVerdictCount {
 		return nil
 	}

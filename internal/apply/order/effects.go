@@ -59,7 +59,7 @@ type Batcher interface {
 	PlanCommit() error
 	// PlanPrepare plans the buffered changes as a transaction that has a dependency, and none above maxIndex.
 	PlanPrepare(header *entry.Header, maxIndex schedule.CommitIndex) (schedule.Changes, Keys, error)
-	// PlanVerdict makes the later changes of keys depend on index. If keys is nil, all later changes do.
+	// PlanVerdict makes the later changes of keys depend on index. If keys is empty, all later changes do.
 	PlanVerdict(keys Keys, index schedule.CommitIndex)
 	IsFull() bool
 
@@ -72,8 +72,9 @@ type Batcher interface {
 	WaitUntilDrained() error
 }
 
-// Keys is a Batcher's description of the rows that a prepared transaction has written.
-type Keys any
+// Keys is a Batcher's description of the rows that a prepared transaction has written, or empty if they are unknown. The records
+// store it, so that the verdict of a transaction from an earlier session delays only the changes of those rows.
+type Keys string
 
 // EntryWriter applies one entry while no batch runs. Its errors include *LockConflict.
 type EntryWriter interface {

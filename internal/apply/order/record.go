@@ -164,7 +164,7 @@ func (b *recordBuilder) addEntry(header *entry.Header) {
 // trackPrepare records that the subscriber has prepared the transaction of a Prepare entry.
 func (b *recordBuilder) trackPrepare(header *entry.Header) {
 	t := b.table.getTransaction(header.LSN)
-	t.Prepared = Prepared{LSN: header.LSN, GID: header.GID, Time: header.Time}
+	t.Prepared = Prepared{LSN: header.LSN, GID: header.GID, Time: header.Time, Keys: t.Keys}
 	b.table.setRecorded(t, tracked)
 	b.table.setActual(t, prepared)
 	b.hasChanges = true

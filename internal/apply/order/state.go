@@ -14,6 +14,7 @@ type Prepared struct {
 	LSN  pg.LSN // of the Prepare entry
 	GID  string
 	Time pg.Timestamp
+	Keys Keys
 }
 
 // Verdict is the COMMIT PREPARED or ROLLBACK PREPARED that a record announces.

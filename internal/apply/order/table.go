@@ -70,7 +70,6 @@ type transaction struct {
 	actual   actualState
 
 	identity Identity       // if an earlier session prepared it
-	keys     Keys           // if this session planned it
 	adoption *Adopted       // if actual is adopted
 	buffered *bufferedEntry // if it is deferred in memory
 	// copiedTables is SkippedPrepare.CopiedTables.

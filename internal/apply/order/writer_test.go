@@ -1,6 +1,7 @@
 package order
 
 import (
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -71,14 +72,18 @@ func (w *modelWriter) PlanCommit() error {
 
 func (w *modelWriter) PlanPrepare(header *entry.Header, maxIndex schedule.CommitIndex) (schedule.Changes, Keys, error) {
 	if err := w.checkRepeatedPrepare(header); err != nil {
-		return schedule.Changes{}, nil, err
+		return schedule.Changes{}, "", err
 	}
 	t := &modelTransaction{prepare: new(*header)}
 	w.planBuffered(t)
 	for index := range t.writes {
 		t.writes[index].dependency = min(t.writes[index].dependency, maxIndex)
 	}
-	return describeChanges(t), t.writes, nil
+	keys := []byte{0} // Keys of a transaction without rows must not be empty
+	for _, write := range t.writes {
+		keys = binary.AppendVarint(keys, int64(write.row))
+	}
+	return describeChanges(t), Keys(keys), nil
 }
 
 // checkRepeatedPrepare rejects a PREPARE that can only conflict with the entries which have passed the first one.
@@ -92,10 +97,14 @@ func (w *modelWriter) checkRepeatedPrepare(header *entry.Header) error {
 }
 
 func (w *modelWriter) PlanVerdict(keys Keys, index schedule.CommitIndex) {
-	if keys == nil {
+	if keys == "" {
 		w.barrier = index
-	} else {
-		w.trackWrites(keys.([]rowWrite), index)
+		return
+	}
+	for rest := []byte(keys[1:]); len(rest) > 0; {
+		row, size := binary.Varint(rest)
+		w.trackWrites([]rowWrite{{row: int(row)}}, index)
+		rest = rest[size:]
 	}
 }
 

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"pgfanout/internal/apply/target"
@@ -124,5 +123,5 @@ func (p *Planner) getProbableValueKey(table *target.Table, position int, values 
 			p.keyBuffer = unique.AppendHashInput(p.keyBuffer, &table.Columns[index], value)
 		}
 	}
-	return Key(maphash.Bytes(seed, p.keyBuffer)) ^ getUnknownValueKey(table)
+	return hashKey(p.keyBuffer) ^ getUnknownValueKey(table)
 }

@@ -32,9 +32,6 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// Key is a hash of a table's key. A collision only adds a dependency.
-type Key uint64
-
 var seed = maphash.MakeSeed()
 
 // Planner adds operations to one batch after another.
@@ -234,7 +231,7 @@ func (p *Planner) getKey(table *target.Table, columns []int, values []entry.Valu
 	for _, index := range columns {
 		p.keyBuffer = table.Columns[index].AppendHashInput(p.keyBuffer, resolveValue(values[index], p.oldValues[index]))
 	}
-	return Key(maphash.Bytes(seed, p.keyBuffer) + uint64(table.OID)*0x9e3779b97f4a7c15)
+	return hashKey(p.keyBuffer) + Key(table.OID)*0x9e3779b97f4a7c15
 }
 
 // getUniqueHash hashes the new values of the key and of the columns of other unique indexes. It returns 0

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"pgfanout/internal/apply/target"
@@ -34,7 +33,7 @@ const (
 // contain the old ones. The key from getUnknownValueKey stands for any value, as does a missing row.
 type rowValues map[Key][]Key
 
-func getUnknownValueKey(table *target.Table) Key { return Key(maphash.Comparable(seed, table.OID)) }
+func getUnknownValueKey(table *target.Table) Key { return hashNumber(uint64(table.OID)) }
 
 // orderUniqueValues orders a step that can acquire or release a unique value, as UniqueOrder requires. Above
 // UniqueOrderNone, the batch keeps all such steps of a table in stream order.
@@ -134,7 +133,7 @@ func (p *Planner) getValueKeys(table *target.Table, values []entry.Value) (keys 
 		case hasValue(entry.Value.IsUnchanged):
 			keys = append(keys, getUnknownValueKey(table))
 		default:
-			keys = append(keys, p.getKey(table, unique.Columns, values)+Key(maphash.Comparable(seed, position)))
+			keys = append(keys, p.getKey(table, unique.Columns, values)+hashNumber(uint64(position)))
 		}
 	}
 	return keys

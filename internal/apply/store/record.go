@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
@@ -64,18 +66,24 @@ func appendRecord(dst []byte, record *order.Record) []byte {
 	for _, pending := range listPendingCopies(record) {
 		dst = codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, pending.Mode), pending.LSN), getCopyOrigin(pending))
 	}
-	hasSkips := record.Settings != nil && len(record.Settings.Skipped) > 0
-	if len(record.Deferred)+len(record.Undeferred) == 0 && !hasSkips {
+	hasKeys := slices.ContainsFunc(record.Prepared, func(prepared order.Prepared) bool { return prepared.Keys != "" })
+	hasSkipList := record.Settings != nil && (len(record.Settings.Skipped) > 0 || hasKeys)
+	if len(record.Deferred)+len(record.Undeferred) == 0 && !hasSkipList && !hasKeys {
 		return dst
 	}
 	dst = codec.AppendList(codec.AppendList(dst, record.Deferred, codec.AppendInteger), record.Undeferred, codec.AppendInteger)
-	if record.Settings != nil && len(record.Settings.Preempted) > 0 || hasSkips {
+	if record.Settings != nil && len(record.Settings.Preempted) > 0 || hasSkipList {
 		dst = codec.AppendList(dst, record.Settings.Preempted, codec.AppendInteger)
 	}
-	if hasSkips {
+	if hasSkipList {
 		dst = codec.AppendList(dst, record.Settings.Skipped, func(dst []byte, skipped order.SkippedPrepare) []byte {
 			return codec.AppendList(codec.AppendInteger(dst, skipped.LSN), skipped.CopiedTables, appendCopiedTable)
 		})
+	}
+	if hasKeys {
+		for _, prepared := range record.Prepared {
+			dst = codec.AppendBytes(dst, prepared.Keys)
+		}
 	}
 	return dst
 }
@@ -123,6 +131,11 @@ func parseRecord(src []byte) (*order.Record, error) {
 		record.Settings.Skipped = codec.ReadList(r, func(r *codec.Reader) order.SkippedPrepare {
 			return order.SkippedPrepare{LSN: codec.ReadInteger[pg.LSN](r), CopiedTables: codec.ReadList(r, readCopiedTable)}
 		})
+	}
+	if r.HasInput() { // from format version 5
+		for index := range record.Prepared {
+			record.Prepared[index].Keys = order.Keys(r.ReadString())
+		}
 	}
 	return record, r.Finish()
 }

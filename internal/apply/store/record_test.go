@@ -59,6 +59,14 @@ func TestRecordKeepsPendingCopies(t *testing.T) {
 	requireParsed(t, appendRecord(nil, &record), &record)
 }
 
+func TestRecordKeepsKeysOfPreparedTransactions(t *testing.T) {
+	prepared := []order.Prepared{{LSN: 0x10, GID: "unknown"}, {LSN: 0x18, GID: "known", Keys: "\x01\x00\xff"}}
+	for _, settings := range []*order.Settings{nil, {}, {Preempted: []pg.LSN{0x08}}} {
+		record := order.Record{Prepared: prepared, Settings: settings}
+		requireParsed(t, appendRecord(nil, &record), &record)
+	}
+}
+
 func TestRecordFormatVersion1(t *testing.T) {
 	for _, golden := range goldenRecords {
 		t.Run(golden.name, func(t *testing.T) {
