@@ -185,6 +185,11 @@ func (c *Conn) AppendInt8(value int64) {
 	c.Buffer = binary.BigEndian.AppendUint64(append(c.Buffer, 0, 0, 0, 8), uint64(value))
 }
 
+// AppendText appends a text parameter.
+func (c *Conn) AppendText(value string) {
+	c.Buffer = append(binary.BigEndian.AppendUint32(c.Buffer, uint32(len(value))), value...)
+}
+
 // Queue queues a statement whose parameters are all of type bigint.
 func (c *Conn) Queue(sql string, parameters ...int64) {
 	c.StartStatement(sql, len(parameters))

@@ -65,6 +65,7 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		storedType:       row.DeclaredType,
 		collation:        row.Collation,
 		parameterType:    row.TypeOID,
+		arrayType:        row.ArrayOID,
 		isText:           !isBinary,
 		isBytewise:       row.IsDeterministic && row.columnType.isBytewise(),
 		mayHaveNulls:     row.MayHaveNulls,

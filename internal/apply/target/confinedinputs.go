@@ -2,7 +2,6 @@ package target
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"pgfanout/internal/base/pg"
@@ -24,7 +23,7 @@ BEGIN FETCH source INTO parameters; CLOSE source; EXECUTE %[1]s USING %[2]s; END
 func (w *Writer) queueConfinedInputs(t *Table, sql string, rowCount int) {
 	w.useExecutor(t.executor)
 	var types []pg.OID
-	var size int
+	size := w.getInputSize()
 	var hasInexactLiteral bool // jsonpath_out omits necessary parentheses
 	parameters := make([]string, len(w.inputs))
 	for index := range w.inputs {
@@ -32,7 +31,6 @@ func (w *Writer) queueConfinedInputs(t *Table, sql string, rowCount int) {
 		if rowCount == 1 {
 			types = append(types, input.elementType)
 		}
-		size += input.getSize()
 		hasInexactLiteral = hasInexactLiteral || input.elementType == datum.JSONPathOID
 		var typeName string
 		input.elementType, typeName = t.getTransportType(input.elementType)
@@ -74,9 +72,18 @@ func (t *Table) getTransportType(oid pg.OID) (pg.OID, string) {
 	case datum.Int4OID:
 		return oid, "pg_catalog.int4"
 	}
-	column := &t.Columns[slices.IndexFunc(t.Columns, func(column Column) bool { return column.parameterType == oid })]
+	column := t.findParameterColumn(oid)
 	if column.columnType.Kind == schema.KindEnum {
 		return datum.TextOID, "pg_catalog.text"
 	}
 	return oid, column.baseType
+}
+
+func (t *Table) findParameterColumn(parameterType pg.OID) *Column {
+	for index := range t.Columns {
+		if t.Columns[index].parameterType == parameterType {
+			return &t.Columns[index]
+		}
+	}
+	return nil
 }

@@ -22,10 +22,11 @@ import (
 
 // executor is a row of pgfanout.provide_executor.
 type executor struct {
-	oid           pg.OID
-	name, version string
-	ownerOID      pg.OID
-	hasCode       bool // see Table
+	oid            pg.OID
+	name, version  string
+	ownerOID       pg.OID
+	hasCode        bool // see Table
+	canFetchArrays bool
 }
 
 // provideWriteExecutors prepares d for buildTable with source, and with any other descriptor of the table.
@@ -94,8 +95,8 @@ func (e *MissingExecutorError) loadExecutor(ctx context.Context, conn *pgx.Conn,
 	if err = changePrivileges(ctx, conn, e.creationSQL); err != nil {
 		return loaded, err
 	}
-	err = conn.QueryRow(ctx, "SELECT *, $1::text::regrole::oid FROM pgfanout.provide_executor($1::text::regrole, $2) WHERE executor_oid > 0",
-		pg.QuoteIdentifier(e.roleName), mayCreate).Scan(&loaded.oid, &loaded.name, &loaded.version, &loaded.ownerOID)
+	err = conn.QueryRow(ctx, "SELECT *, $1::text::regrole::oid, "+canFetchArraysSQL+" FROM pgfanout.provide_executor($1::text::regrole, $2) WHERE executor_oid > 0",
+		pg.QuoteIdentifier(e.roleName), mayCreate).Scan(&loaded.oid, &loaded.name, &loaded.version, &loaded.ownerOID, &loaded.canFetchArrays)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return loaded, e
 	}

@@ -1,21 +1,26 @@
 package target
 
-import "strconv"
+import (
+	"strconv"
+
+	"pgfanout/internal/base/pg"
+)
 
 // maxCallSize is the size of the parameters from which a call takes no further statement, because the backend parses all of its literals at once.
 const maxCallSize = 1 << 20
 
 // executorCall collects consecutive statements of one executor, because entering and leaving an executor costs as much as writing 30 rows.
-// Each statement is a portal that returns its command. pipeline.Conn.Defer queues the call before any other statement.
+// A statement with literals is a portal that returns its command. pipeline.Conn.Defer queues the call before any other statement.
 type executorCall struct {
 	executor      *executor // nil if no call is deferred
 	portalCount   int64
+	commands      string // that follow those of the portals
 	size          int
 	firesTriggers bool
 }
 
-// addToCall makes e execute the value of the text expression, whose parameters are the Writer's inputs and have the given size.
-func (w *Writer) addToCall(e *executor, expression string, rowCount, size int) {
+// joinCall makes w.call a call of e that takes a further statement, whose parameters have the given size.
+func (w *Writer) joinCall(e *executor, size int) {
 	// Code can change the settings by which the next statement's literals are read, and only the end of a call restores them.
 	if pending := w.call.executor; pending != nil && (pending.hasCode || *pending != *e || w.call.size+size > maxCallSize) {
 		w.Conn.QueueDeferred()
@@ -24,11 +29,26 @@ func (w *Writer) addToCall(e *executor, expression string, rowCount, size int) {
 		w.call.executor = e
 		w.Conn.Defer(w.queueCall)
 	}
-	w.call.portalCount++
 	w.call.size += size
-	w.Conn.StartPortal("pgfanout_"+strconv.FormatInt(w.call.portalCount, 10), "SELECT "+expression, len(w.inputs), w.listInputTypes(rowCount)...)
+}
+
+// addToCall makes e execute the value of the text expression, whose parameters are the Writer's inputs and have the given size.
+func (w *Writer) addToCall(e *executor, expression string, rowCount, size int) {
+	w.joinCall(e, size)
+	if w.call.commands != "" {
+		w.startCommandPortal("SELECT $1::pg_catalog.text", 1)
+		w.Conn.AppendText(w.call.commands)
+		w.Conn.FinishPortal()
+		w.call.commands = ""
+	}
+	w.startCommandPortal("SELECT "+expression, len(w.inputs), w.listInputTypes(rowCount)...)
 	w.appendInputs(rowCount)
 	w.Conn.FinishPortal()
+}
+
+func (w *Writer) startCommandPortal(query string, parameterCount int, parameterTypes ...pg.OID) {
+	w.call.portalCount++
+	w.Conn.StartPortal("pgfanout_"+strconv.FormatInt(w.call.portalCount, 10), query, parameterCount, parameterTypes...)
 }
 
 // addTriggerFiring reports whether the deferred call is that of e, and then queues it with the effect of formatTriggerFiring.
@@ -48,5 +68,8 @@ func (w *Writer) queueCall() {
 	if call.firesTriggers {
 		hasResult = "NULL"
 	}
-	w.Conn.Queue(call.executor.formatCallWith("pgfanout.collect_commands($1)", hasResult), call.portalCount)
+	w.Conn.StartStatement(call.executor.formatCallWith("pg_catalog.concat(CASE WHEN $1::pg_catalog.int8 > 0 THEN pgfanout.collect_commands($1) END, $2::pg_catalog.text)", hasResult), 2)
+	w.Conn.AppendInt8(call.portalCount)
+	w.Conn.AppendText(call.commands)
+	w.Conn.FinishStatement()
 }

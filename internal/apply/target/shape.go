@@ -26,6 +26,7 @@ type shape struct {
 	mayMatchOwnRow      bool // see Operation
 	keepsDeferrableKeys bool // see Operation
 	isSubscripted       bool // reads the arrays by subscript instead of unnest
+	fetchesArrays       bool // see fetchedarrays.go
 	mayScan             bool // see buildAdaptiveSource
 	hasGuard            bool // see guard.go
 	sizeClass           uint8

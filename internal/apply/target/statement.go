@@ -67,6 +67,10 @@ func (b *builder) addParameter(typeName string) string {
 		return b.inputs[number-1]
 	}
 	arrayName := typeName + "[]"
+	if b.shape.fetchesArrays {
+		b.inputs = append(b.inputs, fmt.Sprintf("p%d %s", number, arrayName))
+		return fmt.Sprintf("u.p%d", number)
+	}
 	if typeName == anyEnumName {
 		arrayName = "pg_catalog.anyarray"
 	}
@@ -101,6 +105,9 @@ func (b *builder) addColumnInput(column *Column) (value, parameter string) {
 func (b *builder) getSource() string {
 	if b.shape.isSingleRow {
 		return "(SELECT) u"
+	}
+	if b.shape.fetchesArrays {
+		return b.getFetchedSource()
 	}
 	if b.shape.isSubscripted {
 		// The condition gives every parameter a type, and the planner removes it.

@@ -108,6 +108,7 @@ type Column struct {
 	collation        string // a COLLATE clause, or empty
 	equalityOperator string // as SQL
 	parameterType    pg.OID // the base type, or text
+	arrayType        pg.OID // of the base type
 	enumArrayType    pg.OID // only after avoidEnumName
 	isText           bool   // values are sent as text and cast to baseType
 	isBytewise       bool   // equal values are identical

@@ -48,7 +48,8 @@ type Writer struct {
 	inputs      []input
 	types       []pg.OID
 
-	call executorCall
+	call             executorCall
+	arrayPortalCount int64
 
 	// The state of the current transaction.
 	maxTimeOffset       int32
@@ -278,10 +279,13 @@ func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error
 			return err
 		}
 	}
-	sql := t.getStatement(s, w.addPlanSize)
-	if t.IsConfined() {
+	s.fetchesArrays = w.canFetchArrays(t, &s)
+	switch sql := t.getStatement(s, w.addPlanSize); {
+	case s.fetchesArrays:
+		w.queueFetchedArrays(t, sql, len(operations))
+	case t.IsConfined():
 		w.queueConfinedInputs(t, sql, len(operations))
-	} else {
+	default:
 		w.queueInputs(sql, len(operations))
 	}
 	if t.IsConfined() && s.kinds&(CountKey|VerifyUnique) != 0 {

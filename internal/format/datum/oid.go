@@ -57,3 +57,10 @@ const (
 	OID8OID         pg.OID = 6437
 	XID8OID         pg.OID = 5069
 )
+
+// The OIDs of the arrays of some built-in types.
+const (
+	ByteaArrayOID pg.OID = 1001
+	Int4ArrayOID  pg.OID = 1007
+	TextArrayOID  pg.OID = 1009
+)

@@ -142,6 +142,16 @@ BEGIN
     RETURN commands;
 END $$;
 
+-- Returns the only row of a cursor, and closes it. It runs as the role of an executor; see target/fetchedarrays.go.
+CREATE OR REPLACE FUNCTION pgfanout.fetch_arrays(source pg_catalog.refcursor) RETURNS record LANGUAGE plpgsql AS $$
+DECLARE
+    arrays record;
+BEGIN
+    FETCH source INTO arrays;
+    CLOSE source;
+    RETURN arrays;
+END $$;
+
 -- Fails if the executor has been altered. Returns the settings on which the meaning of the applier's statements depends.
 DROP FUNCTION IF EXISTS pgfanout.enter_executor(oid, xid);
 CREATE OR REPLACE FUNCTION pgfanout.enter_executor(executor_oid oid, executor_version xid, has_code boolean) RETURNS text[] LANGUAGE plpgsql AS $$

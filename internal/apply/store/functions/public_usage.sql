@@ -23,7 +23,7 @@ CREATE OR REPLACE FUNCTION pgfanout.format_public_usage() RETURNS text LANGUAGE 
                     UNION SELECT unnest(ARRAY[own.nspowner, 'pg_read_all_data'::regrole, 'pg_write_all_data'::regrole])) users
                 WHERE pg_has_role(granted.grantee, users.grantee, 'USAGE')) END),
         (SELECT 'GRANT USAGE ON SCHEMA pgfanout TO PUBLIC' WHERE NOT has_schema_privilege('public', own.oid, 'USAGE')),
-        (SELECT string_agg(format('GRANT EXECUTE ON ROUTINE %s TO PUBLIC', oid::regprocedure), ';') FROM pg_proc WHERE proname IN ('get_applied_lsn', 'wait_for_lsn')
+        (SELECT string_agg(format('GRANT EXECUTE ON ROUTINE %s TO PUBLIC', oid::regprocedure), ';') FROM pg_proc WHERE proname IN ('get_applied_lsn', 'wait_for_lsn', 'fetch_arrays')
             AND pronamespace = own.oid AND pg_has_role(proowner, 'USAGE') AND NOT has_function_privilege('public', oid, 'EXECUTE')))
     FROM pg_namespace own LEFT JOIN pg_namespace executors ON executors.nspname = 'pgfanout_executors'
     WHERE own.nspname = 'pgfanout' AND pg_has_role(own.nspowner, 'USAGE')
