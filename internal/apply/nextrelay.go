@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"pgfanout/internal/apply/direct"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/protocol"
@@ -60,7 +59,7 @@ func (s *session) continueStream(cause error) (*protocol.Stream, error) {
 	state := s.sequencer.GetState()
 	prepares, isPossible := s.sequencer.GetContinuationRequest()
 	// Failures without progress are left to retryPolicy.
-	if !isPossible || state.Position.LSN == s.streamStartLSN || s.attempt.Phase == direct.CopySwitching || sessionerror.Classify(cause) != protocol.StateDisconnected {
+	if !isPossible || state.Position.LSN == s.streamStartLSN || state.NeedsCopy() || sessionerror.Classify(cause) != protocol.StateDisconnected {
 		return nil, cause
 	}
 	s.statusTracker.RenewSessionID()

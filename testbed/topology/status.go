@@ -42,8 +42,9 @@ type SubscriptionStatus struct {
 	TransactionCount int64 `json:"transaction_count"`
 	PreparedCount    int   `json:"prepared_count"`
 
-	CopyPhase string `json:"copy_phase"`
-	CopyPause string `json:"copy_pause"`
+	CopyPhase            string  `json:"copy_phase"`
+	CopyRemainingSeconds float64 `json:"copy_remaining_seconds"`
+	CopyPause            string  `json:"copy_pause"`
 }
 
 // Status is the output of `pgfanout status --json`.

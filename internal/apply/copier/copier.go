@@ -43,9 +43,6 @@ import (
 const (
 	// retryInterval separates two requests that the relay has postponed.
 	retryInterval = 200 * time.Millisecond
-	// While the other tables stream, the staged rows are refreshed until a pass takes less than
-	// maxFinalPassDuration or no less than the previous one, because the rest delays those tables.
-	maxFinalPassDuration = 500 * time.Millisecond
 	// rateBurstSize is the number of bytes that may be read at once under MaxBytesPerSecond.
 	rateBurstSize = 256 << 10
 )
@@ -137,7 +134,7 @@ func Load(ctx context.Context, options Options) (*Result, error) {
 		if result.preinstallation = l.Preinstaller.current; err != nil {
 			return nil, err
 		}
-		if !hasStarted || result.preinstallation != nil && time.Since(startTime) < maxFinalPassDuration {
+		if !hasStarted || result.preinstallation != nil && result.preinstallation.isComplete() && time.Since(startTime) < maxFinalPassDuration {
 			l.Progress.recordPause(result.describePause())
 			return result, nil
 		}
@@ -147,18 +144,16 @@ func Load(ctx context.Context, options Options) (*Result, error) {
 
 // repeatPasses returns once another pass would not reduce the changes that the Copy entry must apply.
 func (l *loader) repeatPasses(ctx context.Context) (*Result, error) {
-	var previousDuration time.Duration
+	var passes passHistory
 	for {
 		startTime := time.Now()
 		result, err := l.runPass(ctx)
 		if err == nil {
 			err = l.updatePreinstallation(ctx, result)
 		}
-		duration := time.Since(startTime)
-		if err != nil || duration < maxFinalPassDuration || previousDuration != 0 && duration >= previousDuration {
+		if err != nil || passes.addPass(time.Since(startTime), result.hasChanges()) {
 			return result, err
 		}
-		previousDuration = duration
 		clear(l.finished)
 	}
 }

@@ -88,7 +88,12 @@ func (t *stagedTable) listLookupIndexes() []string {
 	if len(columns) == 0 || t.model.Key != nil {
 		return nil
 	}
-	return []string{"SELECT pgfanout.create_lookup_index(" + pg.QuoteLiteral(t.staging.Name) + ", " + pg.QuoteLiteral(strings.Join(columns, ", ")) + ")"}
+	return []string{getLookupIndexSQL(t.staging.Name, columns)}
+}
+
+// getLookupIndexSQL takes the name of a table in the schema pgfanout, and quoted column names.
+func getLookupIndexSQL(tableName string, columns []string) string {
+	return "SELECT pgfanout.create_lookup_index(" + pg.QuoteLiteral(tableName) + ", " + pg.QuoteLiteral(strings.Join(columns, ", ")) + ")"
 }
 
 func getAnalyzeSQL(name schema.TableName) string {

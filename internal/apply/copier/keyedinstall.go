@@ -99,3 +99,6 @@ func (r *Result) formatKeyedInstallation(table *stagedTable, destination *target
 		EXCEPTION WHEN unique_violation OR exclusion_violation THEN %[4]s END;`, formatExecutions(destination, merge.ListReductionStatements(preinstalled.hasOwnRows)),
 		merge.GetPendingQuery(), formatExecutions(destination, merge.ListKeyedMergeStatements(r.getMergeOptions(table, true))), fullInstallation)
 }
+
+// IsPreinstalled reports whether Load has done a part of the Copy entry's work beside the stream.
+func (r *Result) IsPreinstalled() bool { return r.preinstallation != nil }

@@ -14,6 +14,7 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
@@ -27,6 +28,9 @@ import (
 //
 // After each further pass it corrects the rows that it has inserted, and removes the keys that have become equal. It changes no committed
 // row, so the stream never meets its writes, unless that inserts one of the same keys. Readers see nothing until the Copy entry commits.
+//
+// The stream is ahead of the staged rows, so an absent row may be one that the stream has deleted and will insert again. A row is therefore
+// inserted early only if it was absent at a time between two snapshots, and the refresh between those has not changed its key.
 
 const (
 	// maxPreinstalledTableCount bounds the locks of the open transaction. The largest tables are selected.
@@ -48,14 +52,18 @@ type preinstalledTable struct {
 	pendingModel   *target.Table     // of merge.Keys, or nil
 	stagedRowCount int64
 	// These describe the staging table.
-	stagingName string // as SQL
+	stagingName string   // as SQL
+	keyNames    []string // likewise
 	isUnmapped  bool
 	// isAdded reports that the stream does not write the table, and that it was empty.
 	isAdded bool
 	// mayInsert and hasOwnRows report that the open transaction may insert rows, and that it has.
 	mayInsert, hasOwnRows bool
-	pendingKeyCount       int64
-	files                 string // the result of target.CopyGenerator.GetFileListSQL
+	// awaitsInsertion reports that storedKeys has the keys of the table's rows, and that the insertion and the comparison follow the next refresh.
+	awaitsInsertion bool
+	storedKeys      schema.TableName
+	pendingKeyCount int64
+	files           string // the result of target.CopyGenerator.GetFileListSQL
 }
 
 // isMergeKeyed reports whether the merge of a table neither checks nor writes a row that is equal on both sides. It follows inspectClaim.
@@ -117,6 +125,10 @@ func (l *loader) planPreinstallation(ctx context.Context, result *Result, table 
 	}
 	planned.merge.Keys = table.staging.GetPendingTableName().Quote()
 	planned.pendingModel, err = l.recreateKeyTable(ctx, table, table.staging.GetPendingTableName(), planned.merge.GetPassColumnSQL())
+	if err == nil && !planned.isAdded {
+		planned.storedKeys, planned.keyNames = table.staging.GetStoredKeyTableName(), table.listKeyNames()
+		_, err = l.recreateKeyTable(ctx, table, planned.storedKeys)
+	}
 	return planned, err
 }
 
@@ -195,7 +207,13 @@ func (l *loader) updatePreinstallation(ctx context.Context, result *Result) erro
 	if err := l.waitForStream(ctx, result); err != nil {
 		return err
 	}
-	return l.runStep(ctx, (*preinstallation).reduceKeys)
+	progress := l.Progress
+	return l.runStep(ctx, func(p *preinstallation, table *preinstalledTable) error {
+		if table.awaitsInsertion {
+			return p.insertAbsentRows(table, progress)
+		}
+		return p.reduceKeys(table)
+	})
 }
 
 // waitForStream returns once the subscriber's tables have all commits that the staged rows have.
@@ -275,40 +293,74 @@ func (p *preinstallation) requireSameFiles(ctx context.Context, table *preinstal
 	return err
 }
 
-// startTable establishes the invariant.
+// startTable establishes the invariant, unless it sets awaitsInsertion.
 func (p *preinstallation) startTable(table *preinstalledTable, progress *Progress) (err error) {
 	merge := table.merge
-	progress.startPhase(time.Now(), protocol.CopyPhaseComparing, merge.Source.Name, table.stagedRowCount, table.stagedRowCount)
+	progress.startPhase(time.Now(), protocol.CopyPhaseComparing, merge.Source.Name, 0, table.stagedRowCount)
 	if table.files, err = p.readFiles(p.ctx, table); err != nil {
 		return err
 	}
 	storedRowCount, err := p.countRows(merge.Table)
+	switch {
+	case err != nil:
+		return err
+	case table.isAdded && storedRowCount > 0:
+		return errOutdated
+	case table.isAdded:
+		// The lock of ANALYZE would make the applier's own DDL wait on any other table.
+		if err = p.insertRows(table, progress); err == nil && table.stagedRowCount >= minLargeRowCount {
+			_, err = p.conn.Exec(p.ctx, getAnalyzeSQL(merge.Source.Name))
+		}
+		return err
+	// The insertion looks up every staged row, which pays off only if the table lacks a large number or share of them.
+	case table.mayInsert && table.stagedRowCount-storedRowCount > min(minLargeRowCount, table.stagedRowCount/lookupCostFactor):
+		table.awaitsInsertion = true
+		merge.Keys = table.storedKeys.Quote()
+		return p.runBulk(append(merge.ListStoredKeyStatements(), getLookupIndexSQL(table.storedKeys.Name, table.keyNames))...)
+	}
+	return p.compareRows(table, storedRowCount, progress)
+}
+
+// insertAbsentRows completes startTable.
+func (p *preinstallation) insertAbsentRows(table *preinstalledTable, progress *Progress) error {
+	table.awaitsInsertion = false
+	if err := p.requireSameFiles(p.ctx, table); err != nil {
+		return err
+	}
+	if _, err := p.conn.Exec(p.ctx, table.merge.GetKeyCopySQL(table.storedKeys.Quote())); err != nil {
+		return err
+	}
+	if err := p.insertRows(table, progress); err != nil {
+		return err
+	}
+	table.merge.DiscardKeys()
+	return p.compareRows(table, table.stagedRowCount, progress)
+}
+
+// compareRows makes the differing keys pending. storedRowCount may be an estimate.
+func (p *preinstallation) compareRows(table *preinstalledTable, storedRowCount int64, progress *Progress) error {
+	name := table.merge.Source.Name
+	progress.startPhase(time.Now(), protocol.CopyPhaseComparing, name, 0, table.stagedRowCount)
+	var reportsProgress bool // the comparison may run as the table's owner
+	err := p.queryValue(p.ctx, `SELECT pg_catalog.has_schema_privilege('public', 'pgfanout', 'USAGE')
+		AND pg_catalog.has_function_privilege('public', 'pgfanout.report_progress()', 'EXECUTE')`, &reportsProgress)
 	if err != nil {
 		return err
 	}
-	if table.isAdded && storedRowCount > 0 {
-		return errOutdated
+	// The progress is scaled from the rows of both tables and of their join to the staged rows.
+	totalRowCount := 1 + table.stagedRowCount + storedRowCount + max(table.stagedRowCount, storedRowCount)
+	var visitedRowCount, reportedRowCount int64
+	sqlconn.SetInfoHandler(p.conn, func() {
+		visitedRowCount = min(visitedRowCount+target.RowsPerProgressReport, totalRowCount)
+		rowCount := int64(float64(visitedRowCount) / float64(totalRowCount) * float64(table.stagedRowCount))
+		progress.addRows(name, rowCount-reportedRowCount)
+		reportedRowCount = rowCount
+	})
+	defer sqlconn.SetInfoHandler(p.conn, nil)
+	if err = p.runBulk(table.merge.ListComparisonStatements(reportsProgress)...); err != nil {
+		return err
 	}
-	// The insertion looks up every staged row, which pays off only if the table lacks a large number or share of them.
-	absentRowCount := table.stagedRowCount - storedRowCount
-	if table.isAdded || table.mayInsert && absentRowCount > min(minLargeRowCount, table.stagedRowCount/lookupCostFactor) {
-		table.hasOwnRows = true
-		if err = p.insertRows(table, progress); err != nil {
-			return err
-		}
-	}
-	if !table.isAdded {
-		progress.startPhase(time.Now(), protocol.CopyPhaseComparing, merge.Source.Name, table.stagedRowCount, table.stagedRowCount)
-		if err = p.runBulk(merge.ListComparisonStatements()...); err != nil {
-			return err
-		}
-		return p.countKeys(table)
-	}
-	// The lock of ANALYZE would make the applier's own DDL wait on any other table.
-	if table.stagedRowCount >= minLargeRowCount {
-		_, err = p.conn.Exec(p.ctx, getAnalyzeSQL(merge.Source.Name))
-	}
-	return err
+	return p.countKeys(table)
 }
 
 // countRows permits a sequential scan. With a writer's settings, an index scan would read the table in random order.
@@ -322,16 +374,19 @@ func (p *preinstallation) countRows(table *target.Table) (rowCount int64, err er
 	return rowCount, err
 }
 
-// insertRows inserts the staged rows whose keys the table lacks.
+// insertRows inserts the staged rows whose keys both the table and its storedKeys lack.
 func (p *preinstallation) insertRows(table *preinstalledTable, progress *Progress) error {
-	merge := table.merge
+	merge, condition := table.merge, "true"
+	if table.hasOwnRows = true; !table.isAdded {
+		condition = merge.FormatExclusion("r", table.storedKeys.Quote())
+	}
 	progress.startPhase(time.Now(), protocol.CopyPhaseInserting, merge.Source.Name, 0, table.stagedRowCount)
 	var blockCount int64
 	err := p.queryValue(p.ctx, "SELECT pg_catalog.pg_relation_size("+pg.QuoteLiteral(table.stagingName)+") / pg_catalog.current_setting('block_size')::int", &blockCount)
 	chunkCount := min(maxChunkCount, blockCount/minChunkBlockCount+1)
 	for index := int64(0); err == nil && index < chunkCount; index++ {
-		merge.Rows = table.formatRows(fmt.Sprintf("(SELECT * FROM %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)')",
-			table.stagingName, blockCount*index/chunkCount, blockCount*(index+1)/chunkCount))
+		merge.Rows = table.formatRows(fmt.Sprintf("(SELECT * FROM %s r WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)' AND %s)",
+			table.stagingName, blockCount*index/chunkCount, blockCount*(index+1)/chunkCount, condition))
 		if table.isAdded {
 			err = p.runBulk(merge.GetInsertSQL(merge.Rows))
 		} else {
@@ -357,9 +412,11 @@ func (p *preinstallation) reduceKeys(table *preinstalledTable) error {
 	if err := p.countKeys(table); err != nil || table.pendingKeyCount == 0 {
 		return err
 	}
-	statements := table.merge.ListReductionStatements(table.hasOwnRows)
+	statements := table.merge.ListReductionStatements(false)
 	if table.isAdded {
 		statements = table.merge.ListReplacementStatements()
+	} else if table.hasOwnRows {
+		statements = table.merge.ListEarlyReductionStatements()
 	}
 	if err := p.runBulk(statements...); err != nil {
 		return err
@@ -385,4 +442,14 @@ func (p *preinstallation) prepareTakeover(ctx context.Context, tables []*stagedT
 		_, err = p.conn.Exec(ctx, "SET lock_timeout = 0")
 	}
 	return err
+}
+
+// isComplete reports whether the invariant holds for all tables.
+func (p *preinstallation) isComplete() bool {
+	for _, table := range p.tables {
+		if table.awaitsInsertion {
+			return false
+		}
+	}
+	return true
 }

@@ -188,9 +188,9 @@ func TestComparisonIsRepeated(t *testing.T) {
 			top.MustRunCommand(t, "resync", "copy", "--table", "public.item")
 			waitForPause(t, subscriber)
 			blocker := subscriber.ConnectForTest(t)
-			pgserver.MustExec(t, blocker, "BEGIN; LOCK pgfanout.omitted_deletes") // delays the next session
+			pgserver.MustExec(t, blocker, "BEGIN; LOCK pgfanout.table_positions") // delays the request for the Copy entry
 			resume()
-			waitForRow(t, subscriber.Database, "pg_locks WHERE relation = 'pgfanout.omitted_deletes'::regclass AND NOT granted")
+			waitForRow(t, subscriber.Database, "pg_locks WHERE relation = 'pgfanout.table_positions'::regclass AND NOT granted")
 			damage(t, top)
 			pgserver.MustExec(t, blocker, "ROLLBACK")
 			top.RequireConverged(t)
@@ -288,4 +288,51 @@ func TestOpenReaderDoesNotDelayAddedTable(t *testing.T) {
 	top.RequireConverged(t)
 	requireLog(t, subscriber, "is undone", false)
 	requireLog(t, subscriber, "level=ERROR", false)
+}
+
+// The stream keeps deleting and inserting some keys, each of which is absent for half of the time.
+func TestEarlyInsertionOmitsKeysOfStream(t *testing.T) {
+	for name, subscriberSQL := range map[string]string{"superuser": "", "owner": ownerSQL} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := createTopology(t, topology.Options{Schema: itemSchema, PublisherSQL: largeItemRows + "CREATE PUBLICATION items FOR TABLE other, item WHERE (id <= 100)"},
+				topology.Subscription{Schema: slowItemSchema + subscriberSQL})
+			startAndConverge(t, top)
+			stopWriter := repeatUntilStopped(t, top.Publisher, func(conn *pgx.Conn) error {
+				_, err := conn.Exec(t.Context(), `WITH deleted AS (DELETE FROM item WHERE id = $1 RETURNING 1) INSERT INTO item SELECT $1 FROM pg_sleep(0.001) WHERE NOT EXISTS (TABLE deleted)`,
+					1+rand.IntN(150))
+				return err
+			})
+			top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE other, item")
+			waitForRow(t, subscriber.Database, "item WHERE id = 19999")
+			stopWriter()
+			top.RequireConverged(t)
+			requireLog(t, subscriber, "continuing a copy that was compared", true)
+			requireLog(t, subscriber, "is undone", false)
+		})
+	}
+}
+
+// The subscriber's function pauses the comparison after the original one has reported.
+func TestComparisonReportsRemainingTime(t *testing.T) {
+	top, subscriber := createTopology(t, topology.Options{Schema: itemSchema, PublisherSQL: largeItemRows + publishAll}, topology.Subscription{Schema: itemSchema + ownerSQL})
+	startAndConverge(t, top)
+	resume := pauseRanges(t, subscriber, "NEW.first_block > 0")
+	top.MustRunCommand(t, "resync", "copy", "--table", "public.item")
+	waitForPause(t, subscriber) // the session has installed its functions
+	subscriber.MustExec(t, `CREATE TABLE comparison_pause AS SELECT; GRANT SELECT ON comparison_pause TO app;
+		DO $$ BEGIN EXECUTE replace(pg_get_functiondef('pgfanout.report_progress'::regproc), 'RETURN true',
+			'WHILE EXISTS (TABLE public.comparison_pause) LOOP PERFORM pg_sleep(0.02); END LOOP; RETURN true'); END $$`)
+	resume()
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		status, err := top.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if actual := status.GetSubscription("copy"); actual.CopyPhase != "comparing" || actual.CopyRemainingSeconds <= 0 {
+			return fmt.Errorf("phase and remaining seconds: expected comparing and a positive number, actual %q and %v", actual.CopyPhase, actual.CopyRemainingSeconds)
+		}
+		return nil
+	}))
+	subscriber.MustExec(t, "DELETE FROM comparison_pause")
+	top.RequireConverged(t)
 }

@@ -21,7 +21,7 @@ type Status struct {
 	PauseTable  schema.TableName
 
 	Table             schema.TableName // that received rows or an index last
-	RowCount          int64            // staged, including those of earlier attempts, or inserted in protocol.CopyPhaseInserting
+	RowCount          int64            // staged, including those of earlier attempts, or inserted or compared in those phases
 	EstimatedRowCount int64
 	RowsPerSecond     float64
 	RemainingTime     time.Duration // of the phase; 0 if unknown

@@ -210,7 +210,7 @@ func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, sto
 	}
 	destinations, err := prefetchModels(ctx, l.Conn, sources)
 	for index := 0; err == nil && index < len(unfinished); index++ {
-		if err = l.inspectTable(ctx, unfinished[index], destinations); err == nil {
+		if err = l.inspectTable(ctx, unfinished[index], stored[unfinished[index].source.Name], destinations); err == nil {
 			l.takeStaging(unfinished[index], stored)
 			l.requestReleasedKeys(unfinished[index])
 		}
@@ -251,8 +251,8 @@ func (l *loader) reportRound(tables []*stagedTable) {
 // tracksKeys reports whether the Copy entry stands for skipped entries, and so repeats their changes of keys.
 func (l *loader) tracksKeys() bool { return l.IsPaused && !l.Policy.IsInitial }
 
-// inspectTable reads the subscriber's table, and refuses it before any row is transferred.
-func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinations *modelCache) error {
+// inspectTable reads the subscriber's table, and refuses it before any row is transferred. staging may be nil.
+func (l *loader) inspectTable(ctx context.Context, table *stagedTable, staging *store.Staging, destinations *modelCache) error {
 	plan := table.plan
 	source := table.source
 	destination, err := destinations.loadModel(ctx, source)
@@ -296,7 +296,8 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 		table.trackedColumns = target.ListTrackedColumns(source, parseDefinition(plan), nil)
 	}
 	guard, err := l.Policy.selectGuard(ctx, l.Conn, destination, history, plan.IsFullyPublished)
-	if guard == nil {
+	// The condition would scan the uncommitted rows of a preinstallation in every pass.
+	if guard == nil || staging != nil && l.Preinstaller.findTable(staging.Name) != nil {
 		return err
 	}
 	var isRefused bool

@@ -80,7 +80,10 @@ func (s *StagingLoader) StartWait(writer *target.Writer) func() {
 	}
 }
 
-// StageTables stores its result in attempt, and returns a restart.
+// ErrStaged is the restart after which the stream must be requested with CopyAttempt.Staged.
+var ErrStaged = order.NewBoundedRestart("the rows of a copy are staged")
+
+// StageTables stores its result in attempt, and returns ErrStaged or another error.
 func (s *StagingLoader) StageTables(attempt *CopyAttempt) error {
 	conn, err := s.JoinSession(stagingSettings)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
@@ -157,7 +160,7 @@ func (s *StagingLoader) StageTables(attempt *CopyAttempt) error {
 	attempt.Staged = staged
 	attempt.malformedValueCount = 0
 	s.StatusTracker.HasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
-	return order.NewBoundedRestart("the rows of a copy are staged")
+	return ErrStaged
 }
 
 // DropStaging removes the staging tables of a copy that has committed. If an event trigger or a lock prevents

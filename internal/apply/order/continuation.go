@@ -11,7 +11,7 @@ import (
 // the failure has left a part of an entry or of the PREPAREs to resend.
 func (s *Sequencer) GetContinuationRequest() (request Request, isPossible bool) {
 	isIncomplete := func(t *transaction) bool { return t.recorded == released || t.isCoalesced }
-	if s.isAborted || !s.hasSeenNewEntry || s.settings.NeedsCopy() || len(s.table.listLSNs(isIncomplete)) > 0 {
+	if s.isAborted || !s.hasSeenNewEntry || s.settings.IsPaused() || len(s.table.listLSNs(isIncomplete)) > 0 {
 		return Request{}, false
 	}
 	request = s.GetRequest()

@@ -43,6 +43,11 @@ func (s *Staging) GetPendingTableName() schema.TableName {
 	return schema.TableName{Namespace: "pgfanout", Name: s.Name + "_pending"}
 }
 
+// GetStoredKeyTableName returns the name of the table that holds the keys which an early insertion omits.
+func (s *Staging) GetStoredKeyTableName() schema.TableName {
+	return schema.TableName{Namespace: "pgfanout", Name: s.Name + "_stored"}
+}
+
 // ListStaging returns the subscription's staging tables. SnapshotID is 0 for one that a crash has emptied, or that a
 // publication has come to contain.
 func (id ID) ListStaging(ctx context.Context, conn *pgx.Conn) ([]*Staging, error) {
@@ -134,7 +139,7 @@ func DropStaging(ctx context.Context, conn *pgx.Conn, all ...*Staging) error {
 	for chunk := range slices.Chunk(all, MaxDropCount) {
 		var tables, names []string
 		for _, staging := range chunk {
-			tables = append(tables, staging.GetTableName().Quote(), staging.GetKeyTableName().Quote(), staging.GetPendingTableName().Quote())
+			tables = append(tables, staging.GetTableName().Quote(), staging.GetKeyTableName().Quote(), staging.GetPendingTableName().Quote(), staging.GetStoredKeyTableName().Quote())
 			names = append(names, pg.QuoteLiteral(staging.Name))
 		}
 		_, err := conn.Exec(ctx, fmt.Sprintf(`SET LOCAL synchronous_commit = off; DROP TABLE IF EXISTS %s;

@@ -16,7 +16,8 @@ type KeyedMerge struct {
 	CopyGenerator
 	Rows string // the staging table, or the result of GetConversionSQL
 	Keys string // a table from GetKeyTableSQL for Key, after GetPassColumnSQL
-	// Pass numbers the reductions. Only the keys from this pass on are pending, so that an index skips the removed ones, which no VACUUM can.
+	// Pass grows with each reduction. Only the keys from this number on are pending, so that an index skips the removed ones, which no VACUUM can.
+	// A key that the last reduction or comparison has left pending has the number Pass, and one that was added since has a higher number.
 	Pass int
 }
 
@@ -27,7 +28,7 @@ func (m KeyedMerge) GetPassColumnSQL() string {
 
 // GetAdditionSQL returns the statement that makes the keys of another table from GetKeyTableSQL pending.
 func (m KeyedMerge) GetAdditionSQL(keyTable string) string {
-	return fmt.Sprintf("INSERT INTO %s SELECT *, %d FROM %s", m.Keys, m.Pass, keyTable)
+	return fmt.Sprintf("INSERT INTO %s SELECT *, %d FROM %s", m.Keys, m.Pass+1, keyTable)
 }
 
 // GetPendingQuery returns a query with a row for each pending key. It needs a writer's planner settings.
@@ -37,12 +38,18 @@ func (m KeyedMerge) GetPendingQuery() string {
 
 // AdvancePass returns the statement that moves the pending keys to the next Pass.
 func (m *KeyedMerge) AdvancePass() string {
-	m.Pass++
-	return fmt.Sprintf("UPDATE %s SET pgfanout_pass = %d WHERE pgfanout_pass = %d", m.Keys, m.Pass, m.Pass-1)
+	previous := m.Pass
+	m.DiscardKeys()
+	return fmt.Sprintf("UPDATE %s SET pgfanout_pass = %d WHERE pgfanout_pass >= %d", m.Keys, m.Pass, previous)
 }
 
+// DiscardKeys leaves none of the keys of GetAdditionSQL and ListComparisonStatements pending.
+func (m *KeyedMerge) DiscardKeys() { m.Pass += 2 }
+
 // useLookupsSQL lasts until pgfanout.execute_bulk returns. Neither the pending keys nor uncommitted rows have statistics.
-const useLookupsSQL = "SET LOCAL enable_seqscan = off; SET LOCAL enable_nestloop = on; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_material = off;"
+// A hash aggregate would lose the order of the keys, and with it the locality of the lookups.
+const useLookupsSQL = "SET LOCAL enable_seqscan = off; SET LOCAL enable_nestloop = on; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; " +
+	"SET LOCAL enable_material = off; SET LOCAL enable_hashagg = off;"
 
 // isOwnRowSQL is the condition that the current transaction has written the row t, outside a subtransaction.
 const isOwnRowSQL = "t.xmin OPERATOR(pg_catalog.=) pg_catalog.pg_current_xact_id()::pg_catalog.xid"
@@ -109,33 +116,73 @@ func (s keyedStatements) buildReduction() string {
 		s.formatKeyCondition("s", "k"), s.formatKeyCondition("t", "k")))
 }
 
-// buildOwnRowDeletion needs no Saver, because such a row has only staged values and defaults.
-func (s keyedStatements) buildOwnRowDeletion() string {
-	return s.confineLookups("DELETE FROM " + s.name + " t WHERE " + isOwnRowSQL + " AND " + s.formatPendingCondition("t"))
+// formatOwnRowDeletion needs no Saver, because such a row has only staged values and defaults.
+func (s keyedStatements) formatOwnRowDeletion() string {
+	return "DELETE FROM " + s.name + " t WHERE " + isOwnRowSQL + " AND " + s.formatPendingCondition("t")
 }
 
-// buildInsertion inserts the staged rows that satisfy condition, unless the table has their keys. It skips a row that conflicts in another
+func (s keyedStatements) buildOwnRowDeletion() string {
+	return s.confineLookups(s.formatOwnRowDeletion())
+}
+
+// formatAbsenceCondition returns the condition that the table lacks the key of the row of alias.
+func (s keyedStatements) formatAbsenceCondition(alias string) string {
+	return "NOT EXISTS (SELECT FROM " + s.name + " t WHERE " + s.formatKeyCondition("t", alias) + " OFFSET 0)"
+}
+
+// buildInsertion inserts the staged rows that satisfy condition, unless the table has their keys.
+func (s keyedStatements) buildInsertion(condition string) string {
+	return s.buildQueryInsertion("", "SELECT * FROM "+s.source+" WHERE "+condition+" AND "+s.formatAbsenceCondition("s"))
+}
+
+// buildQueryInsertion inserts the result of query, which may use withQueries. It skips a row that conflicts in another
 // unique index, as when the stream has changed a row's key after the snapshot. The key of a skipped row is or becomes pending.
 //
 // The count completes all lookups before the first insertion. Their plan is for the earlier size of each partition, and in an
 // empty one may use an index on a part of the key, so each lookup would read all rows that the statement has inserted.
-func (s keyedStatements) buildInsertion(condition string) string {
-	sql := fmt.Sprintf(`%s WITH absent AS MATERIALIZED (SELECT * FROM %s WHERE %s AND NOT EXISTS (SELECT FROM %s t WHERE %s OFFSET 0))
-		SELECT * FROM absent WHERE (SELECT pg_catalog.count(*) FROM absent) > 0`,
-		s.getInsertPrefix(), s.source, condition, s.name, s.formatKeyCondition("t", "s"))
+func (s keyedStatements) buildQueryInsertion(withQueries, query string) string {
+	sql := fmt.Sprintf("WITH %s %s SELECT * FROM absent WHERE (SELECT pg_catalog.count(*) FROM absent) > 0",
+		joinList(withQueries, "absent AS MATERIALIZED ("+query+")"), s.getInsertPrefix())
 	if s.HasOtherUniqueIndex && len(s.DeferrableKeys) == 0 && !s.refusesMerge { // PostgreSQL rejects ON CONFLICT beside a deferrable constraint or a rule
 		sql += " ON CONFLICT DO NOTHING"
 	}
 	return s.confineLookups(sql)
 }
 
-// ListComparisonStatements reads both tables, and adds the keys that differ to the pending keys.
-func (m KeyedMerge) ListComparisonStatements() []string {
+// RowsPerProgressReport is the mean number of rows between two reports of ListComparisonStatements.
+const RowsPerProgressReport = 1000
+
+// ListComparisonStatements reads both tables, and adds the keys that differ to the pending keys. With reportsProgress,
+// it calls pgfanout.report_progress for a sample of the rows of either table, and of their join.
+func (m KeyedMerge) ListComparisonStatements(reportsProgress bool) []string {
+	report := "true"
+	if reportsProgress { // the planner expects IS NOT NULL to select nearly all rows, and so still sizes the hash table correctly
+		report = fmt.Sprintf("(pg_catalog.random() * %d >= 1 OR pgfanout.report_progress()) IS NOT NULL", RowsPerProgressReport)
+	}
 	return m.formatScript(MergeOptions{}, func(s keyedStatements) []string {
-		return []string{s.ConfineStatement(fmt.Sprintf("INSERT INTO %s SELECT %s, %d FROM %s FULL JOIN %s t ON %s WHERE pg_catalog.num_nulls(%s) > 0 OR NOT %s",
-			s.keys, s.formatColumns(s.Key, "coalesce(s.pgfanout_%[2]d, t.%[1]s)", ", "), m.Pass, s.plainSource, s.name, s.formatKeyCondition("t", "s"),
+		join := fmt.Sprintf("(SELECT * FROM %s WHERE %s) s FULL JOIN (SELECT %s FROM %s WHERE %[2]s) t ON %[5]s",
+			s.plainSource, report, s.formatAllColumns("%[1]s"), s.name, s.formatKeyCondition("t", "s"))
+		return []string{s.ConfineStatement(fmt.Sprintf("INSERT INTO %s SELECT %s, %d FROM %s WHERE CASE WHEN %s THEN pg_catalog.num_nulls(%s) > 0 OR NOT %s END",
+			s.keys, s.formatColumns(s.Key, "coalesce(s.pgfanout_%[2]d, t.%[1]s)", ", "), m.Pass, join, report,
 			s.formatColumns(s.Key, "s.pgfanout_%[2]d, t.%[1]s", ", "), s.formatRowEquality()), false)}
 	})
+}
+
+// ListStoredKeyStatements adds the key of every row of the table to Keys, which needs no pass here.
+func (m KeyedMerge) ListStoredKeyStatements() []string {
+	return m.formatScript(MergeOptions{}, func(s keyedStatements) []string {
+		return []string{s.ConfineStatement(fmt.Sprintf("INSERT INTO %s SELECT %s FROM %s t", s.keys, s.formatColumns(s.Key, "t.%[1]s", ", "), s.name), false)}
+	})
+}
+
+// GetKeyCopySQL returns the statement that adds the pending keys to another table from GetKeyTableSQL.
+func (m KeyedMerge) GetKeyCopySQL(keyTable string) string {
+	return fmt.Sprintf("INSERT INTO %s SELECT %s FROM %s WHERE pgfanout_pass >= %d", keyTable, m.formatColumns(m.Key, "%[1]s", ", "), m.Keys, m.Pass)
+}
+
+// FormatExclusion returns the condition that keyTable, which is from GetKeyTableSQL and indexed, lacks the key of the row alias of the staging table.
+func (m KeyedMerge) FormatExclusion(alias, keyTable string) string {
+	return "NOT EXISTS (SELECT FROM " + keyTable + " k WHERE " + m.formatKeyCondition(alias, "k") + " OFFSET 0)"
 }
 
 // ListAbsentRowStatements inserts the rows of Rows, which may be a parenthesized query here, whose keys the table lacks.
@@ -151,6 +198,19 @@ func (m KeyedMerge) ListReductionStatements(insertsRows bool) []string {
 			return []string{s.buildReduction()}
 		}
 		return []string{s.buildOwnRowDeletion(), s.buildInsertion(s.formatPendingCondition("s")), s.buildReduction()}
+	})
+}
+
+// ListEarlyReductionStatements is ListReductionStatements with insertsRows, while the stream writes the table. It inserts an absent row only if
+// the previous reduction has found its key differing, and the key was not added since. The stream may have deleted any other, and may insert it again.
+func (m KeyedMerge) ListEarlyReductionStatements() []string {
+	return m.formatScript(MergeOptions{}, func(s keyedStatements) []string {
+		keyColumns := s.formatColumns(s.Key, "%[1]s", ", ")
+		withQueries := fmt.Sprintf("removed AS (%s RETURNING %s), unchanged AS (SELECT %[2]s FROM %s k WHERE %s GROUP BY %[2]s HAVING pg_catalog.max(pgfanout_pass) = %[5]d)",
+			s.formatOwnRowDeletion(), keyColumns, s.keys, s.isPending, m.Pass)
+		stagedRow := "LATERAL (SELECT * FROM " + s.source + " WHERE " + s.formatKeyCondition("s", "k") + " OFFSET 0) s"
+		query := fmt.Sprintf("SELECT s.* FROM removed k, %s UNION ALL SELECT s.* FROM unchanged k, %[1]s WHERE %s", stagedRow, s.formatAbsenceCondition("k"))
+		return []string{s.buildQueryInsertion(withQueries, query), s.buildReduction()}
 	})
 }
 

@@ -194,6 +194,13 @@ CREATE OR REPLACE FUNCTION pgfanout.is_staging_published() RETURNS boolean LANGU
     SELECT EXISTS (SELECT FROM pg_publication WHERE puballtables) OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnnspid = 'pgfanout'::regnamespace)
 $$;
 
+-- Tells the client that a long statement has advanced. client_min_messages does not suppress the level INFO, and the server does not log it by default.
+CREATE OR REPLACE FUNCTION pgfanout.report_progress() RETURNS boolean LANGUAGE plpgsql COST 1 AS $$
+BEGIN
+    RAISE INFO 'pgfanout progress';
+    RETURN true;
+END $$;
+
 -- The index only speeds up changes, and a type or a value may not permit it.
 CREATE OR REPLACE FUNCTION pgfanout.create_lookup_index(staging_name name, column_list text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
