@@ -12,7 +12,7 @@ const searchDistanceFactor = 16
 
 // FindAnchor returns the anchor of the last transaction entry that ends at or below position. If there
 // is none above the floor, the result has an unknown record at the floor. It waits until the log
-// reaches position.
+// reaches position. It ignores a Commit entry that has only annotations, because the logs of other relays may lack it.
 func (l *Log) FindAnchor(ctx context.Context, position pg.Position) (pg.Anchor, error) {
 	if err := l.WaitForLSN(ctx, position.LSN); err != nil {
 		return pg.Anchor{}, err
@@ -41,17 +41,28 @@ func (l *Log) findLastAnchor(ctx context.Context, startLSN, endLSN pg.LSN) (anch
 	defer reader.Close()
 	reader.KeepRowBlocks()
 	var header entry.Header
+	var isUndecided, hasAnnotation, hasChange bool // of the open entry
 	observeMessage := func(message entry.Message) error {
-		if message.GetKind() != entry.MessageBegin {
-			return nil
+		switch kind := message.GetKind(); {
+		case kind == entry.MessageBegin:
+			hasAnnotation, hasChange = false, false
+			if err := entry.ParseBegin(message, &header); err != nil {
+				return err
+			}
+			isUndecided = header.Kind != entry.Heartbeat && header.EndLSN <= endLSN
+		case kind.IsAnnotation():
+			hasAnnotation = true
+		case kind != entry.MessageTable && kind != entry.MessageEnd:
+			hasChange = true
 		}
-		err := entry.ParseBegin(message, &header)
-		if header.Kind != entry.Heartbeat && header.EndLSN <= endLSN {
-			anchor = header.GetAnchor()
+		if isEnd := message.GetKind() == entry.MessageEnd; isUndecided && (header.Kind != entry.Commit || hasChange || isEnd && !hasAnnotation) {
+			anchor, isUndecided = header.GetAnchor(), false
+		} else if isEnd {
+			isUndecided = false
 		}
-		return err
+		return nil
 	}
-	for header.EndLSN < endLSN && ctx.Err() == nil {
+	for (header.EndLSN < endLSN || isUndecided) && ctx.Err() == nil {
 		messages, _, err := reader.readMessages()
 		if err != nil || len(messages) == 0 {
 			return anchor, err

@@ -17,11 +17,21 @@ func TestFindAnchorReturnsLastTransaction(t *testing.T) {
 		for index := range 200 {
 			lsn += pg.LSN(1 + random.IntN(20))
 			header := entry.Header{Kind: entry.Heartbeat, Timeline: 1, XID: pg.XID(index), LSN: lsn, EndLSN: lsn, Time: pg.Timestamp(1 + index)}
+			var contents []byte
 			if random.IntN(3) == 0 {
 				header.Kind = entry.Commit
-				anchors = append(anchors, header.GetAnchor())
+				choice := random.IntN(3)
+				if choice > 0 {
+					contents = entry.AppendLogical(contents, entry.LogicalMessage{Content: make([]byte, random.IntN(300))})
+				}
+				if choice == 2 {
+					contents = entry.AppendTruncate(contents, entry.Truncate{})
+				}
+				if choice != 1 { // an entry with only annotations is no anchor
+					anchors = append(anchors, header.GetAnchor())
+				}
 			}
-			requireNoError(t, l.Append(entry.AppendEnd(entry.AppendBegin(nil, &header))))
+			requireNoError(t, l.Append(entry.AppendEnd(append(entry.AppendBegin(nil, &header), contents...))))
 		}
 		requireNoError(t, l.Sync())
 		requireNoError(t, l.DeleteBefore(anchors[random.IntN(len(anchors))].LSN))

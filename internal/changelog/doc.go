@@ -12,7 +12,8 @@
 // # Format, version 4
 //
 // A directory holds a manifest, segments and, from version 2, row files. Integers of fixed size are little-endian, and
-// checksums are CRC-32C. From version 4, a row can have an entry.ToastReference.
+// checksums are CRC-32C. From version 4, a row can have an entry.ToastReference, an entry can have annotations, and
+// a block can hold the result of entry.PackHeaders.
 //
 // The log is one sequence of blocks, and a block's offset counts all bytes before it, including
 // deleted ones. A segment is a range of whole blocks in a file named OFFSET-LSN.segment, both in
@@ -40,7 +41,8 @@
 //	+----------+-------------+--------------+------------+------+
 //
 // The checksum covers the length and the body. The body (package codec) holds the offset of the
-// first segment, the synced offset, the position there, and the latest heartbeat. The copies are
+// first segment, the synced offset, the position there, the latest heartbeat, and from version 4 the
+// position from which entries have annotations. The copies are
 // overwritten in place, one after the other, so deleting segments needs no free space.
 //
 // The manifest is the commit point. The synced offset is always the end of an entry, and Open

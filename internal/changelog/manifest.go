@@ -28,12 +28,13 @@ type manifest struct {
 	syncedOffset int64
 	end          pg.Position
 	heartbeat    []byte // the entry that follows syncedOffset, if that is a heartbeat
+	annotatedLSN pg.LSN // see Log.GetAnnotatedLSN; from version 4
 }
 
 // encodeCopy returns one of the two copies in the manifest file.
 func (m *manifest) encodeCopy() []byte {
 	body := codec.AppendInteger(codec.AppendInteger(nil, m.floorOffset), m.syncedOffset)
-	body = codec.AppendBytes(codec.AppendPosition(body, m.end), m.heartbeat)
+	body = codec.AppendInteger(codec.AppendBytes(codec.AppendPosition(body, m.end), m.heartbeat), m.annotatedLSN)
 	data := make([]byte, manifestCopySize)
 	copy(data, manifestMagic)
 	binary.LittleEndian.PutUint32(data[8:], formatVersion)
@@ -60,6 +61,9 @@ func parseManifestCopy(data []byte) (m manifest, version uint32, isValid bool) {
 	m = manifest{
 		floorOffset: codec.ReadInteger[int64](r), syncedOffset: codec.ReadInteger[int64](r),
 		end: r.ReadPosition(), heartbeat: slices.Clone(r.ReadBytes()),
+	}
+	if version >= 4 {
+		m.annotatedLSN = codec.ReadInteger[pg.LSN](r)
 	}
 	return m, version, r.Finish() == nil && m.floorOffset >= 0 && m.floorOffset < m.syncedOffset
 }

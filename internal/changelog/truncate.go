@@ -64,6 +64,9 @@ func commitTruncation(filesystem vfs.FS, directory string, end pg.Position) erro
 		return err
 	}
 	next := manifest{floorOffset: l.synced.floorOffset, syncedOffset: blocks.offset + int64(len(lastBlock)), end: end}
+	if l.synced.annotatedLSN <= end.LSN {
+		next.annotatedLSN = l.synced.annotatedLSN
+	}
 	err = vfs.WriteFile(filesystem, filepath.Join(directory, next.getReplacementName()), func(writer io.Writer) error {
 		if err := l.copyBlocks(writer, last.offset, blocks.offset); err != nil {
 			return err

@@ -27,7 +27,7 @@ var (
 	ErrStaleCatalog = fmt.Errorf("%w: the catalog mirror is out of date", ErrCorrupt)
 )
 
-// Options configures a Decoder. None of them affects what readers of the change log receive.
+// Options configures a Decoder. Only RecordsAnnotations affects what readers of the change log receive.
 type Options struct {
 	FS        vfs.FS
 	Directory string
@@ -39,6 +39,9 @@ type Options struct {
 	Output func(messages []byte) error
 	// RowFiles receives the files to which RowBlock messages refer. If it is nil, Output receives all rows.
 	RowFiles RowFileStore
+	// RecordsAnnotations adds the annotations of package entry to each transaction that begins from now on. It makes the change log
+	// larger, so a relay sets it only for consumers; see journal/decisions/pgoutput-annotations.md.
+	RecordsAnnotations bool
 }
 
 // Decoder decodes the WAL of one database. It is not safe for concurrent use, except for
@@ -61,7 +64,8 @@ type Decoder struct {
 	standbyRedoLSN  pg.LSN
 	limits          limits // defaultLimits, except in tests
 
-	connectPublisher publisherConnector // nil before CompleteDefinitions
+	recordsAnnotations bool
+	connectPublisher   publisherConnector // nil before CompleteDefinitions
 
 	reader         *wal.Reader        // belongs to Parse, and may be ahead of cursor
 	chunks         *chunkCollector    // belongs to ConvertAhead
@@ -70,6 +74,7 @@ type Decoder struct {
 	unconfirmed    unconfirmedPrepares
 	openXIDs       oldestXIDTracker
 	mirror         *catalog.Mirror
+	origins        catalog.ReplicationOrigins
 	directory      *directory
 	output         output
 	err            error
@@ -95,6 +100,7 @@ type Statistics struct {
 // newDecoder returns a decoder that needs setCatalog.
 func newDecoder(options Options) *Decoder {
 	d := &Decoder{directory: &directory{filesystem: options.FS, path: options.Directory}, standbyRedoLSN: math.MaxUint64, limits: defaultLimits}
+	d.recordsAnnotations = options.RecordsAnnotations
 	d.output = output{write: options.Output, definedTables: map[schema.TableID]struct{}{}}
 	d.transactions.pages = map[uint32]*xidPage{}
 	d.transactions.buffers = newBufferPool(d.directory, cmp.Or(options.BufferSize, DefaultBufferSize))
@@ -107,7 +113,7 @@ func newDecoder(options Options) *Decoder {
 	d.chunks = &chunkCollector{pending: map[pg.XID]*pendingChunks{}}
 	d.entries = entryWriter{
 		transactions: &d.transactions, rowFiles: &d.rowFiles, limits: &d.limits, transactionEnd: &d.transactionEnd, output: &d.output, omitter: newOmitter(),
-		convertDeferredRow: d.heap.convertForCommit,
+		origins: &d.origins, convertDeferredRow: d.heap.convertForCommit,
 	}
 	return d
 }
@@ -123,6 +129,7 @@ func New(bootstrap *catalog.Bootstrap, options Options) (_ *Decoder, err error) 
 	d := newDecoder(options)
 	d.cluster = bootstrap.GetCluster()
 	d.snapshot = bootstrap.Snapshot
+	d.origins = bootstrap.Origins
 	d.openXIDs.recordSnapshot(bootstrap.Snapshot)
 	d.consistentLSN = bootstrap.ConsistentLSN
 	d.setCatalog(bootstrap.Database, bootstrap.Mirror)
@@ -272,6 +279,9 @@ func (d *Decoder) WriteHeartbeat(now pg.Timestamp) error {
 }
 
 func (d *Decoder) decodeRecord(record *wal.Record) error {
+	if d.recordsAnnotations {
+		d.transactions.annotatedLSN = record.LSN
+	}
 	owner, err := d.findOwner(record)
 	if err != nil {
 		return err
@@ -287,6 +297,11 @@ func (d *Decoder) decodeRecord(record *wal.Record) error {
 		if err := d.mirror.Observe(record, topLevelXID); err != nil {
 			return err
 		}
+		if len(record.Blocks) == 0 || record.Blocks[0].File.Database == 0 {
+			if err := d.origins.Observe(record); err != nil {
+				return err
+			}
+		}
 	}
 	switch record.ResourceManager {
 	case wal.ManagerXLOG:
@@ -298,6 +313,10 @@ func (d *Decoder) decodeRecord(record *wal.Record) error {
 	case wal.ManagerHeap, wal.ManagerHeap2:
 		if owner != nil && d.gap == noGap {
 			return d.heap.decodeHeapRecord(owner, record)
+		}
+	case wal.ManagerMessage:
+		if d.recordsAnnotations && d.gap == noGap {
+			return d.decodeLogicalMessage(owner, record)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -166,9 +167,9 @@ func (h *heapDecoder) convertForPrepare(t *transaction, subXIDs []pg.XID) error 
 	}
 	var converted buffer
 	var convertedSize int64
-	err := h.transactions.visitCommittedMessages(t, subXIDs, func(message entry.Message) error {
+	err := h.transactions.visitCommittedMessages(t, subXIDs, func(position, message entry.Message) error {
 		if message.GetKind() != messageDeferredRow {
-			return h.transactions.buffers.write(&converted, message)
+			return cmp.Or(h.transactions.buffers.write(&converted, position), h.transactions.buffers.write(&converted, message))
 		}
 		table, err := t.findDeferredTable(message)
 		if err != nil {
@@ -190,7 +191,7 @@ func (h *heapDecoder) convertForPrepare(t *transaction, subXIDs []pg.XID) error 
 		}
 		convertedSize += int64(len(row))
 		t.unpublished.size += int64(len(row)) - int64(binary.LittleEndian.Uint32(message[deferredHeaderSize-4:]))
-		return h.transactions.buffers.write(&converted, row)
+		return cmp.Or(h.transactions.buffers.write(&converted, position), h.transactions.buffers.write(&converted, row))
 	})
 	h.transactions.buffers.reset(&t.changes)
 	t.changes = converted

@@ -23,6 +23,7 @@ type heapDecoder struct {
 	maxRowSize   int // entry.MaxRowSize, except in tests
 	parser       rowParser
 	deferred     deferredConverter
+	position     []byte // reused for each row
 
 	predictor     *relationPredictor
 	ahead         aheadCursor
@@ -116,13 +117,16 @@ func (h *heapDecoder) bufferRow(t *transaction, record *wal.Record, relation *ca
 	} else {
 		message, err = h.encodeUnpublishedRow(t, relation, change)
 	}
+	if h.position = h.position[:0]; change.index == 0 {
+		h.position = t.appendPosition(h.position, record.LSN, record.Origin, 0)
+	}
 	switch {
 	case err != nil || message == nil:
 		return err
 	case change.isSpeculative:
-		return h.transactions.writeBuffer(&t.speculative, message)
+		return h.transactions.writeChange(&t.speculative, h.position, message)
 	}
-	return h.rowFiles.bufferMessage(t, record.XID, message)
+	return h.rowFiles.bufferChange(t, record.XID, h.position, message)
 }
 
 // predictRelation tells the conversion of later batches the relation of a file, or nil to skip its rows.
@@ -178,7 +182,8 @@ func (h *heapDecoder) confirmSpeculativeInsert(t *transaction, record *wal.Recor
 		return err
 	}
 	h.transactions.buffers.reset(&t.speculative)
-	return h.rowFiles.bufferMessage(t, record.XID, h.encoder.message)
+	position, message := cutPosition(h.encoder.message)
+	return h.rowFiles.bufferChange(t, record.XID, position, message)
 }
 
 // failUnmatchedConfirmation buffers a Failure if the record confirms a table's row. That row's message was
@@ -218,7 +223,11 @@ func (h *heapDecoder) decodeTruncate(t *transaction, record *wal.Record) error {
 	if err := h.bufferSchemaEffects(t, record.XID); err != nil || len(truncate.Tables) == 0 {
 		return err
 	}
-	return h.rowFiles.bufferMessage(t, record.XID, entry.AppendTruncate(nil, truncate))
+	var flags entry.PositionFlags
+	if parsed.IsCascading {
+		flags = entry.FlagCascade
+	}
+	return h.rowFiles.bufferChange(t, record.XID, t.appendPosition(nil, record.LSN, record.Origin, flags), entry.AppendTruncate(nil, truncate))
 }
 
 // bufferSchemaEffects buffers a AddedColumnValue message for each column that t added since the last call, and

@@ -128,6 +128,9 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 	if err == nil && header.Kind == entry.CommitPrepared && t.prepareLSN != 0 {
 		err = d.output.writeMessages(entry.AppendChangedTables(make([]byte, 0, 32), t.changedTables))
 	}
+	if err == nil {
+		err = d.entries.writeTransactionAnnotations(t, header)
+	}
 	if err != nil {
 		return err
 	}

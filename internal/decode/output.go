@@ -7,7 +7,7 @@ import (
 
 const (
 	maxOutputSize = 256 << 10
-	// maxPendingSize leaves room for the Begin and End messages that are appended unchecked.
+	// maxPendingSize leaves room for the Begin, End, FirstRecord and Position messages that are appended unchecked.
 	maxPendingSize = maxOutputSize - 1024
 )
 

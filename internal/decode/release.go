@@ -17,6 +17,7 @@ type entryWriter struct {
 	transactionEnd *wal.TransactionEnd // the current record; read only
 	output         *output
 	omitter        omitter
+	origins        *catalog.ReplicationOrigins
 	// convertDeferredRow returns the message that replaces a deferred one.
 	convertDeferredRow func(t *transaction, deferred entry.Message) ([]byte, error)
 }
@@ -46,7 +47,10 @@ func (w *entryWriter) releaseTransaction(t *transaction, header *entry.Header, c
 				err = w.output.defineTable(table)
 			}
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return w.writeTransactionAnnotations(t, header)
 	}
 	size := t.changes.getSize()
 	isPlain := !t.hasWriterMessages && t.changes.spilledSize == 0 && size <= maxPendingSize && len(w.omitter.selected) == 0 && len(t.rowFiles) == 0 &&
@@ -66,7 +70,7 @@ func (w *entryWriter) releaseTransaction(t *transaction, header *entry.Header, c
 		err = w.output.reserveSpace(int(size))
 		w.output.pending = t.changes.appendMemoryTo(w.output.pending)
 	} else {
-		err = w.transactions.visitCommittedMessages(t, w.transactionEnd.SubXIDs, func(message entry.Message) error {
+		err = w.transactions.visitCommittedMessages(t, w.transactionEnd.SubXIDs, func(position, message entry.Message) error {
 			if w.omitter.omitMessage(unwrapRow(message)) {
 				return nil
 			}
@@ -78,6 +82,7 @@ func (w *entryWriter) releaseTransaction(t *transaction, header *entry.Header, c
 					return err
 				}
 			}
+			w.output.pending = append(w.output.pending, position...)
 			return w.writeMessage(t, message, header.EndLSN)
 		})
 	}

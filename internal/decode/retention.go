@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"cmp"
 	"slices"
 
 	"pgfanout/internal/base/largerow"
@@ -90,7 +91,7 @@ func (w *rowFileWriter) separateUnpublishedRows(t *transaction, subXIDs []pg.XID
 		}
 		return w.transactions.buffers.write(&separated, entry.AppendRowBlock(nil, block))
 	}
-	err := w.transactions.visitCommittedMessages(t, subXIDs, func(message entry.Message) error {
+	err := w.transactions.visitCommittedMessages(t, subXIDs, func(position, message entry.Message) error {
 		table := t.findRowTable(message)
 		if table != nil && t.unpublished.isDiscarded(table.OID) {
 			return nil
@@ -102,10 +103,10 @@ func (w *rowFileWriter) separateUnpublishedRows(t *transaction, subXIDs []pg.XID
 			}
 		}
 		if !isMoved {
-			return w.transactions.buffers.write(&separated, message)
+			return cmp.Or(w.transactions.buffers.write(&separated, position), w.transactions.buffers.write(&separated, message))
 		}
 		tables.add(table)
-		w.blockScratch = append(w.blockScratch, message...)
+		w.blockScratch = append(append(w.blockScratch, position...), message...)
 		return nil
 	})
 	if err == nil {

@@ -57,18 +57,23 @@ type rowFileWriter struct {
 
 // bufferMessage adds a message of the (sub)transaction xid to t.
 func (w *rowFileWriter) bufferMessage(t *transaction, xid pg.XID, message []byte) error {
+	return w.bufferChange(t, xid, nil, message)
+}
+
+// bufferChange is bufferMessage for a message with a Position, which may be empty.
+func (w *rowFileWriter) bufferChange(t *transaction, xid pg.XID, position, message []byte) error {
 	if t.changes.getSize() >= w.limits.largeTransactionSize && !t.isLarge && w.rowFileStore != nil {
 		if err := w.convertToLarge(t); err != nil {
 			return err
 		}
 	}
 	if t.isLarge {
-		return w.bufferInLargeTransaction(t, xid, message)
+		return w.bufferInLargeTransaction(t, xid, position, message)
 	}
 	if err := w.transactions.switchWriter(t, xid); err != nil {
 		return err
 	}
-	return w.transactions.writeBuffer(&t.changes, message)
+	return w.transactions.writeChange(&t.changes, position, message)
 }
 
 // convertToLarge buffers the messages of t again, as those of a large transaction.
@@ -80,17 +85,17 @@ func (w *rowFileWriter) convertToLarge(t *transaction) error {
 	t.isLarge = true
 	t.isPreviewGrowing = true
 	writerXID := t.xid
-	return w.transactions.visitMessages(&messages, func(xid pg.XID) { writerXID = xid }, func(message entry.Message) error {
+	return w.transactions.visitMessages(&messages, func(xid pg.XID) { writerXID = xid }, func(position, message entry.Message) error {
 		if w.transactions.find(writerXID) != t {
 			t.isPreviewGrowing = false // the subtransaction has rolled back, or was evicted
 		}
-		return w.bufferInLargeTransaction(t, writerXID, message)
+		return w.bufferInLargeTransaction(t, writerXID, position, message)
 	})
 }
 
-// bufferInLargeTransaction is bufferMessage for a large transaction. It collects consecutive rows of one
+// bufferInLargeTransaction is bufferChange for a large transaction. It collects consecutive rows of one
 // writer in t.block. Large rows stay in t.changes, because readers need a memory reservation for each.
-func (w *rowFileWriter) bufferInLargeTransaction(t *transaction, xid pg.XID, message entry.Message) error {
+func (w *rowFileWriter) bufferInLargeTransaction(t *transaction, xid pg.XID, position, message entry.Message) error {
 	table := t.findRowTable(message)
 	isUnpublished := message.GetKind() == messageDeferredRow || table != nil && !w.mirror.IsPublishedFor(table.OID, t.xid)
 	isBlockRow := table != nil && !isUnpublished && len(message) <= maxBlockRowSize
@@ -103,10 +108,10 @@ func (w *rowFileWriter) bufferInLargeTransaction(t *transaction, xid pg.XID, mes
 		return err
 	}
 	if isBlockRow {
-		return w.transactions.writeBuffer(&t.block, message)
+		return w.transactions.writeChange(&t.block, position, message)
 	}
 	t.isPreviewGrowing = t.isPreviewGrowing && isUnpublished
-	return w.transactions.writeBuffer(&t.changes, message)
+	return w.transactions.writeChange(&t.changes, position, message)
 }
 
 // findRowTable returns the descriptor of a row message, or nil for any other message.
@@ -156,11 +161,11 @@ func (w *rowFileWriter) writeBlock(t *transaction, file *spillFile, id entry.Row
 	block := entry.RowBlock{File: id, Index: file.blockCount}
 	var tables tableSet
 	err := entry.ForEachMessage(w.blockScratch, func(message entry.Message) error {
-		table := t.findRowTable(message)
-		if table == nil {
+		if table := t.findRowTable(message); table != nil {
+			tables.add(table)
+		} else if message.GetKind() != entry.MessagePosition {
 			return ErrCorrupt
 		}
-		tables.add(table)
 		return nil
 	})
 	if err != nil {

@@ -34,7 +34,7 @@ func (d *Decoder) encodeState(dst []byte) codec.Parts {
 	dst = codec.AppendList(codec.AppendList(dst, tables.list, schema.AppendTable), d.transactions.list, appendTransaction)
 	mirror := d.mirror.EncodeCheckpoint()
 	dst = codec.AppendInteger(d.transactions.appendSubtransactions(dst), mirror.GetSize())
-	return slices.Concat(codec.Parts{dst}, mirror, codec.Parts{d.openXIDs.appendState(d.entries.omitter.appendState(nil))})
+	return slices.Concat(codec.Parts{dst}, mirror, codec.Parts{d.origins.AppendState(d.openXIDs.appendState(d.entries.omitter.appendState(nil)))})
 }
 
 func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
@@ -64,6 +64,11 @@ func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	for count := r.ReadCount(); count > 0 && d.transactions.readTransaction(r, version, tables); {
 		count--
 	}
+	for _, t := range d.transactions.list {
+		if !d.recordsAnnotations {
+			t.firstLSN = 0
+		}
+	}
 	d.transactions.updateEvictedRange()
 	d.transactions.readSubtransactions(r)
 	encodedMirror := r.ReadBytes()
@@ -72,6 +77,7 @@ func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	}
 	if version >= 6 {
 		d.openXIDs.readState(r)
+		d.origins = catalog.ReadReplicationOrigins(r)
 	}
 	if err := r.Finish(); err != nil {
 		return err
@@ -145,6 +151,7 @@ func appendTransaction(dst []byte, t *transaction) []byte {
 	dst = codec.AppendInteger(codec.AppendList(dst, t.unpublished.fileOIDs, codec.AppendInteger), t.unpublished.fileLSN)
 	dst = codec.AppendBool(codec.AppendList(dst, t.changedTables, codec.AppendInteger), t.lacksOrigins)
 	dst = codec.AppendList(dst, t.xidRuns, appendXIDRun)
+	dst = codec.AppendBool(codec.AppendInteger(dst, t.firstLSN), t.hasLogicalMessages)
 	return codec.AppendList(dst, t.toastValues, func(dst []byte, value toastValue) []byte {
 		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, value.oid), value.chunkCount), value.start), value.end)
 	})
@@ -191,6 +198,9 @@ func (s *transactionStore) readTransaction(r *codec.Reader, version uint32, tabl
 	t.lacksOrigins = version < 4 || r.ReadBool()
 	if version >= 5 {
 		readXIDRuns(r, t)
+	}
+	if version >= 6 {
+		t.firstLSN, t.hasLogicalMessages = codec.ReadInteger[pg.LSN](r), r.ReadBool()
 	}
 	t.toastValues = codec.ReadList(r, func(r *codec.Reader) toastValue {
 		value := toastValue{oid: codec.ReadInteger[pg.OID](r), chunkCount: codec.ReadInteger[uint32](r), start: readSize(r), end: readSize(r)}

@@ -46,6 +46,16 @@ func (s *transactionStore) writeBuffer(b *buffer, data []byte) error {
 	return s.buffers.evictBuffers(s.listBuffers())
 }
 
+// writeChange is writeBuffer for a message and its Position, which may be empty.
+func (s *transactionStore) writeChange(b *buffer, position, message []byte) error {
+	if len(position) > 0 {
+		if err := s.buffers.write(b, position); err != nil {
+			return err
+		}
+	}
+	return s.writeBuffer(b, message)
+}
+
 // growRowBuffer makes room for count more bytes of a row. For a large row it waits for the memory budget.
 func growRowBuffer(reservation *largerow.Reservation, buffer []byte, count int) []byte {
 	_ = reservation.Acquire(context.Background(), len(buffer)+count) // fails only if the context ends
@@ -70,29 +80,37 @@ func (s *transactionStore) resetToastValues(t *transaction) {
 	t.toastValues = t.toastValues[:0]
 }
 
+// changeVisitor receives a buffered message, and the Position message directly before it, which may be empty.
+type changeVisitor func(position, message entry.Message) error
+
 // visitCommittedMessages calls visit for each message that t itself wrote, or one of subXIDs.
-func (s *transactionStore) visitCommittedMessages(t *transaction, subXIDs []pg.XID, visit func(entry.Message) error) error {
+func (s *transactionStore) visitCommittedMessages(t *transaction, subXIDs []pg.XID, visit changeVisitor) error {
 	isCommitted := true
 	return s.visitMessages(&t.changes, func(writerXID pg.XID) {
 		_, isListed := slices.BinarySearchFunc(subXIDs, writerXID, func(a, b pg.XID) int { return int(int32(a - b)) })
 		isCommitted = isListed || writerXID == t.xid
-	}, func(message entry.Message) error {
+	}, func(position, message entry.Message) error {
 		if !isCommitted {
 			return nil
 		}
-		return visit(message)
+		return visit(position, message)
 	})
 }
 
-// visitMessages calls setWriter for each writer message of a buffer, and visit for each other message.
-func (s *transactionStore) visitMessages(b *buffer, setWriter func(pg.XID), visit func(entry.Message) error) error {
+// visitMessages calls setWriter for each writer message of a buffer, and visit for each other message but a Position.
+func (s *transactionStore) visitMessages(b *buffer, setWriter func(pg.XID), visit changeVisitor) error {
 	assembly := s.assembly
-	visitMessage := func(message entry.Message) error {
-		if message.GetKind() != messageWriter || len(message) != writerMessageSize {
-			return visit(message)
+	position := make([]byte, 0, entry.MaxPositionSize)
+	visitMessage := func(message entry.Message) (err error) {
+		switch kind := message.GetKind(); {
+		case kind == entry.MessagePosition:
+			position = append(position[:0], message...)
+		case kind == messageWriter && len(message) == writerMessageSize:
+			setWriter(pg.XID(binary.LittleEndian.Uint32(message.GetBody())))
+		default:
+			err, position = visit(position, message), position[:0]
 		}
-		setWriter(pg.XID(binary.LittleEndian.Uint32(message.GetBody())))
-		return nil
+		return err
 	}
 	err := s.buffers.read(b, 0, b.getSize(), func(piece []byte) error {
 		for len(piece) > 0 {

@@ -22,6 +22,10 @@ type transaction struct {
 	tables            tableSet // the descriptors that messages refer to
 	lacksOrigins      bool     // a version before 4 has buffered or logged messages
 
+	// firstLSN is that of the record which created the transaction, or 0 if the transaction has no annotations.
+	firstLSN           pg.LSN
+	hasLogicalMessages bool
+
 	block       buffer       // of a large transaction: the rows that follow changes, for its next RowBlock message
 	rowFiles    []*spillFile // entry.RowFile.Number is the index plus 1
 	unpublished unpublishedRows
@@ -34,7 +38,7 @@ type transaction struct {
 
 	toastData   buffer // the data of toastValues
 	toastValues []toastValue
-	speculative buffer // the message of an unconfirmed speculative insert
+	speculative buffer // the message of an unconfirmed speculative insert, after any Position
 
 	prepareLSN pg.LSN // 0 until the transaction is prepared
 	gid        []byte

@@ -70,7 +70,7 @@ func (o *omitter) applySchemaChange(mirror *catalog.Mirror, previous []schema.Pu
 
 // omitsAll reports whether omitMessage would leave out every message of the current commit.
 func (o *omitter) omitsAll(t *transaction) bool {
-	return len(o.selected) > 0 && len(o.selected) == len(t.tables.list) && len(t.changedTables) == 0 && !o.keepsNextChange
+	return len(o.selected) > 0 && len(o.selected) == len(t.tables.list) && len(t.changedTables) == 0 && !t.hasLogicalMessages && !o.keepsNextChange
 }
 
 // omitMessage reports whether a message of the current commit is left out.

@@ -9,6 +9,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
@@ -16,11 +17,11 @@ import (
 type publisherConnector = func() (*pgx.Conn, error)
 
 // CompleteDefinitions lets a decoder that was restored from a checkpoint of an earlier version read the table definitions
-// that it lacks; it keeps connect for completeVersion1Bounds. logEndLSN is the end of the change log, which ignores the
+// and replication origins that it lacks; it keeps connect for completeVersion1Bounds. logEndLSN is the end of the change log, which ignores the
 // entries up to there.
 func (d *Decoder) CompleteDefinitions(ctx context.Context, logEndLSN pg.LSN, connect func() (*pgx.Conn, error)) error {
 	d.logEndLSN, d.connectPublisher = logEndLSN, connect
-	if !d.mirror.LacksDefinitions() {
+	if !d.mirror.LacksDefinitions() && d.origins.IsLoaded() {
 		return nil
 	}
 	conn, err := connect()
@@ -28,6 +29,11 @@ func (d *Decoder) CompleteDefinitions(ctx context.Context, logEndLSN pg.LSN, con
 		return err
 	}
 	defer sqlconn.Close(conn)
+	if !d.origins.IsLoaded() {
+		if d.origins, err = catalog.LoadReplicationOrigins(ctx, conn); err != nil || !d.mirror.LacksDefinitions() {
+			return err
+		}
+	}
 	// Version 1 may have sent entries beyond the end of the log, which it had not synced or which its peer had.
 	var publisherLSN pg.LSN
 	if err := conn.QueryRow(ctx, "SELECT (pg_catalog.pg_current_wal_lsn() - '0/0')::int8").Scan((*uint64)(&publisherLSN)); err != nil {

@@ -23,6 +23,8 @@ type xidPage struct {
 // pages need 9 bytes for each of millions of subtransactions, and one map operation for 64 short
 // transactions. It compares XIDs only for equality, so wraparound does not affect it.
 type transactionTable struct {
+	annotatedLSN pg.LSN // of the current record with Options.RecordsAnnotations, and otherwise 0
+
 	list        []*transaction // in no particular order
 	pages       map[uint32]*xidPage
 	cachedPages [cachedPageCount]*xidPage // by number modulo cachedPageCount
@@ -58,6 +60,7 @@ func (t *transactionTable) findOrCreate(xid pg.XID) *transaction {
 	created.writerXID = xid
 	created.listIndex = len(t.list)
 	created.hasWriterMessages = false
+	created.firstLSN, created.hasLogicalMessages = t.annotatedLSN, false
 	created.prepareLSN = 0
 	created.gid = created.gid[:0]
 	created.changedTables = nil

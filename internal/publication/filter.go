@@ -181,6 +181,7 @@ func (f *Filter) Process(dst, messages []byte) ([]byte, error) {
 			}
 		case kind == entry.MessageEnd:
 			dst, err = f.processEnd(dst)
+		case kind.IsAnnotation():
 		case kind == entry.MessageChangedTables:
 			dst, err = f.processChangedTables(dst, message)
 		default:

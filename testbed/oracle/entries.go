@@ -57,6 +57,13 @@ func (p *entryParser) parseMessage(message entry.Message) (err error) {
 	if kind == entry.MessageBegin {
 		p.transactions = append(p.transactions, Transaction{})
 	}
+	if kind == entry.MessageOrigin {
+		origin, err := entry.ParseOrigin(message)
+		p.transactions[len(p.transactions)-1].Time = origin.Time
+		return err
+	} else if kind.IsAnnotation() { // StreamComparison checks them
+		return nil
+	}
 	if kind != entry.MessageInsert {
 		p.tableRewrite = schema.TableRewrite{}
 	}

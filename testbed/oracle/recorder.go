@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/format/schema"
@@ -93,6 +94,7 @@ func queryLSN(ctx context.Context, conn *pgx.Conn, query string) (pg.LSN, error)
 // NewBootstrap returns the start of the recording, with a new mirror for one decoder.
 func (r *Recorder) NewBootstrap() (_ *catalog.Bootstrap, err error) {
 	bootstrap := r.bootstrap
+	bootstrap.Origins = catalog.ReadReplicationOrigins(codec.NewReader(bootstrap.Origins.AppendState(nil)))
 	bootstrap.Mirror, err = catalog.ReadCheckpoint(r.encodedMirror)
 	return &bootstrap, err
 }

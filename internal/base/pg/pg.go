@@ -20,6 +20,12 @@ type OID uint32
 // TimelineID identifies one branch of a cluster's WAL history.
 type TimelineID uint32
 
+// OriginID is pg_replication_origin.roident, or 0 for no origin.
+type OriginID uint16
+
+// DoNotReplicateID is the origin that extensions set to hide changes. It has no name.
+const DoNotReplicateID OriginID = 0xFFFF
+
 // SystemID is the system identifier that a cluster shares with its physical standbys.
 type SystemID uint64
 

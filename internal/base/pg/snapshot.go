@@ -35,6 +35,9 @@ func ParseSnapshot(text string) (Snapshot, error) {
 // HasEnded reports whether the top-level transaction xid had ended when the snapshot was taken.
 // The snapshot contains the changes of a committed transaction exactly if this is true.
 func (s Snapshot) HasEnded(xid XID) bool {
+	if xid == 0 { // of a nontransactional message
+		return true
+	}
 	if !xid.Precedes(s.Xmax) {
 		return false
 	}

@@ -41,6 +41,7 @@ type Bootstrap struct {
 	ConsistentLSN pg.LSN // the end of a record that the publisher has flushed
 	Snapshot      pg.Snapshot
 	Mirror        *Mirror
+	Origins       ReplicationOrigins
 }
 
 // Load reads the catalog of conn's database. startLSN must be the redo LSN of a checkpoint, which
@@ -55,6 +56,9 @@ func Load(ctx context.Context, conn *pgx.Conn, startLSN pg.LSN, logger *slog.Log
 		if isStable, err = bootstrap.loadMirror(ctx, conn, logger); err == nil && !isStable {
 			logger.Info("a system catalog was rewritten while it was read; reading it again")
 		}
+	}
+	if err == nil {
+		bootstrap.Origins, err = LoadReplicationOrigins(ctx, conn)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load the publisher's catalog: %w", err)

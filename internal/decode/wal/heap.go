@@ -195,6 +195,7 @@ func ParseLinePointer(record *Record) (*Block, uint16, error) {
 type Truncate struct {
 	Database        pg.OID
 	RestartIdentity bool
+	IsCascading     bool
 	Relations       []pg.OID
 }
 
@@ -205,7 +206,7 @@ func (t *Truncate) Parse(record *Record) error {
 		return record.newMalformedError("heap truncate")
 	}
 	t.Database = readOID(main)
-	t.RestartIdentity = main[8]&2 != 0
+	t.IsCascading, t.RestartIdentity = main[8]&1 != 0, main[8]&2 != 0
 	t.Relations = appendIdentifiers(t.Relations[:0], main[12:])
 	return nil
 }

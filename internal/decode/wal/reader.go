@@ -70,7 +70,7 @@ type Reader struct {
 	pageHeader []byte // the received part of an incomplete page header
 	partial    []byte // the received part of an incomplete record
 	partialLSN pg.LSN
-	// A logical message is of no use, so partial keeps only its start. discardedChecksum covers its whole body so far.
+	// partial keeps only the start of a logical message above MaxMessageSize. discardedChecksum covers its whole body so far.
 	discardedLength   int
 	discardedChecksum uint32
 }
@@ -154,7 +154,7 @@ func (r *Reader) readFragment(record *Record, batch *Batch, available []byte) (i
 	}
 	fragment := available[:min(len(available), length-len(r.partial)-r.discardedLength)]
 	switch {
-	case r.inputLSN/PageSize > r.partialLSN/PageSize+1 && ResourceManager(r.partial[17]) == managerMessage:
+	case length > maxMessageRecordSize && r.inputLSN/PageSize > r.partialLSN/PageSize+1 && ResourceManager(r.partial[17]) == ManagerMessage:
 		if r.discardedLength == 0 {
 			r.discardedChecksum = crc32.Update(0, castagnoliTable, r.partial[recordHeaderSize:])
 		}

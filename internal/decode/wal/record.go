@@ -27,7 +27,7 @@ const (
 	ManagerStandby     ResourceManager = 8
 	ManagerHeap2       ResourceManager = 9
 	ManagerHeap        ResourceManager = 10
-	managerMessage     ResourceManager = 21
+	ManagerMessage     ResourceManager = 21
 )
 
 // MainFork is the fork that holds a relation's tuples.
@@ -67,6 +67,7 @@ type Record struct {
 	TopLevelXID     pg.XID
 	ResourceManager ResourceManager
 	Info            uint8
+	Origin          pg.OriginID // 0 unless the record is a change of a session with a replication origin
 	checksum        uint32
 	MainData        []byte
 	Blocks          []Block // in ID order
@@ -111,10 +112,10 @@ func (r *Record) newMalformedError(structure string) error {
 		ErrInvalid, r.LSN, r.ResourceManager, r.Info, structure)
 }
 
-// parseBody sets TopLevelXID, Blocks and MainData from the bytes after the record header, which lack their last discardedLength. Blocks
+// parseBody sets TopLevelXID, Origin, Blocks and MainData from the bytes after the record header, which lack their last discardedLength. Blocks
 // must have a capacity above maxBlockID.
 func (r *Record) parseBody(body []byte, discardedLength int) (ok bool) {
-	r.TopLevelXID = 0
+	r.TopLevelXID, r.Origin = 0, 0
 	r.Blocks = r.Blocks[:0]
 	payloadLength := 0
 	mainLength := 0
@@ -139,6 +140,7 @@ func (r *Record) parseBody(body []byte, discardedLength int) (ok bool) {
 			r.TopLevelXID = pg.XID(binary.LittleEndian.Uint32(body[1:]))
 			body = body[5:]
 		case id == headerIDOrigin && len(body) >= 3:
+			r.Origin = pg.OriginID(binary.LittleEndian.Uint16(body[1:]))
 			body = body[3:]
 		default:
 			return false

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"pgfanout/internal/base/pg"
@@ -24,11 +25,13 @@ const (
 	sectionDroppedFiles  = 0x04
 	sectionInvalidations = 0x08
 	sectionPreparedXID   = 0x10
+	sectionOrigin        = 0x20
 	sectionGID           = 0x80
 	sectionStatistics    = 0x100
 
 	prepareMagic      = 0x57F94534
 	prepareHeaderSize = 72
+	originSize        = 16 // of xl_xact_origin, which ends an outcome record and the header of a PREPARE
 )
 
 // TransactionEnd is a record that commits, aborts or prepares a transaction (xl_xact_commit,
@@ -39,6 +42,11 @@ type TransactionEnd struct {
 	Time     pg.Timestamp
 	SubXIDs  []pg.XID // the subtransactions that end with it, in the order of assignment
 	GID      []byte   // only for a two-phase record
+
+	// OriginLSN and OriginTime are valid if Origin is not 0. OriginTime is the time that logical decoding reports.
+	Origin     pg.OriginID
+	OriginLSN  pg.LSN
+	OriginTime pg.Timestamp
 }
 
 // Parse sets the fields from a record that has one of the five opcodes above.
@@ -47,6 +55,7 @@ func (t *TransactionEnd) Parse(record *Record, majorVersion int) error {
 	t.Database = 0
 	t.SubXIDs = t.SubXIDs[:0]
 	t.GID = nil
+	t.Origin = record.Origin
 	if record.GetOpcode() == OpcodePrepare {
 		if !t.parsePrepare(record.MainData) {
 			return record.newMalformedError("two-phase state header")
@@ -72,7 +81,13 @@ func (t *TransactionEnd) parsePrepare(main []byte) (ok bool) {
 	t.Time = pg.Timestamp(binary.LittleEndian.Uint64(main[16:]))
 	t.GID = main[prepareHeaderSize : prepareHeaderSize+gidSize-1]
 	t.SubXIDs = appendIdentifiers(t.SubXIDs, main[subXIDsStart:subXIDsEnd])
+	t.parseOrigin(main[prepareHeaderSize-originSize:])
+	t.OriginTime = cmp.Or(t.OriginTime, t.Time)
 	return true
+}
+
+func (t *TransactionEnd) parseOrigin(src []byte) {
+	t.OriginLSN, t.OriginTime = pg.LSN(binary.LittleEndian.Uint64(src)), pg.Timestamp(binary.LittleEndian.Uint64(src[8:]))
 }
 
 func (t *TransactionEnd) parseOutcome(record *Record, majorVersion int) (ok bool) {
@@ -88,6 +103,9 @@ func (t *TransactionEnd) parseOutcome(record *Record, majorVersion int) (ok bool
 		return false
 	}
 	sections := sectionReader{present: binary.LittleEndian.Uint32(main[8:]), src: main[12:]}
+	if sections.present&sectionOrigin != 0 && len(sections.src) >= originSize {
+		t.parseOrigin(main[len(main)-originSize:])
+	}
 	if data := sections.readFixed(sectionDatabase, 8); data != nil {
 		t.Database = readOID(data)
 	}

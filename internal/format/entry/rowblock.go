@@ -19,7 +19,7 @@ type RowFile struct {
 // UnpublishedFileNumber is the number of the file that holds a Prepare entry's rows of unpublished tables.
 const UnpublishedFileNumber = 0
 
-// RowBlock stands for the Insert, Update and Delete messages in one block of a row file.
+// RowBlock stands for the Insert, Update and Delete messages in one block of a row file, and for their Position messages.
 type RowBlock struct {
 	File   RowFile
 	Index  int

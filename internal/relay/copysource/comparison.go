@@ -151,7 +151,7 @@ func isPlainPrepareMessage(message entry.Message) bool {
 	case entry.MessageUpdate:
 		return !mayEnterWithoutValue(message)
 	default:
-		return false
+		return message.GetKind().IsAnnotation()
 	}
 }
 

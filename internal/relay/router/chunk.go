@@ -179,7 +179,7 @@ func (b *chunkBuilder) readMessages(ctx context.Context, reader *changelog.Reade
 			b.finishEntry()
 		case kind.IsRow() && len(message.GetBody()) >= entry.TableIDSize:
 			b.rowOffsets = append(b.rowOffsets, int32(entrySize))
-		default:
+		case !kind.IsAnnotation():
 			b.hasOnlyRows = false
 		}
 		return nil

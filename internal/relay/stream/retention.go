@@ -81,7 +81,7 @@ func (p *prepareRetention) rejectsAllRows(ctx context.Context, lsn pg.LSN) bool 
 			switch kind := message.GetKind(); {
 			case kind == entry.MessageBegin:
 				return filterRows(entry.AppendBegin(nil, &entry.Header{Kind: entry.Commit, LSN: lsn, EndLSN: lsn + 1}))
-			case kind.IsRow(), kind == entry.MessageTable, kind == entry.MessageEnd:
+			case kind.IsRow(), kind.IsAnnotation(), kind == entry.MessageTable, kind == entry.MessageEnd:
 				return filterRows(message)
 			default:
 				return errMayChangeSlice
