@@ -3,11 +3,13 @@ package changelog
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/compression"
 	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 )
 
 const (
@@ -56,7 +58,7 @@ func encodeBlock(messages []byte, flags blockFlags, lastLSN pg.LSN) []byte {
 	if len(messages) >= largerow.MinSize {
 		block = largerow.GrowBuffer(block[:0], blockHeaderSize+compression.GetMaxSize(len(messages)))
 	}
-	block = compression.Compress(block[:blockHeaderSize], messages)
+	block = appendPayload(block[:blockHeaderSize], messages)
 	payload := block[blockHeaderSize:]
 	block[4] = byte(flags)
 	binary.LittleEndian.PutUint32(block[5:], uint32(len(messages)))
@@ -64,6 +66,20 @@ func encodeBlock(messages []byte, flags blockFlags, lastLSN pg.LSN) []byte {
 	binary.LittleEndian.PutUint64(block[13:], uint64(lastLSN))
 	binary.LittleEndian.PutUint32(block[21:], codec.ComputeChecksum(payload))
 	return block
+}
+
+// packingPool holds the buffers in which appendPayload packs headers. Readers share the messages, so those must not change.
+var packingPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func appendPayload(dst, messages []byte) []byte {
+	if len(messages) > 2*defaultBlockSize { // a wide row or a schema
+		return compression.Compress(dst, messages)
+	}
+	packed := packingPool.Get().(*[]byte)
+	defer packingPool.Put(packed)
+	*packed = append((*packed)[:0], messages...)
+	entry.PackHeaders(*packed)
+	return compression.Compress(dst, *packed)
 }
 
 // setBlockOffset completes a block for its offset in the log.

@@ -107,6 +107,7 @@ func (c *cursor) decodeBlock(buffer []byte) ([]byte, error) {
 	if err != nil {
 		return nil, c.newCorruptionError(err)
 	}
+	entry.UnpackHeaders(messages)
 	return messages, nil
 }
 
