@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"pgfanout/internal/base/verifier"
 )
@@ -23,6 +24,8 @@ type Consumer struct {
 	PasswordVerifier string `toml:"password_verifier"`
 	// DSN is that of the consumer's own role on the publisher.
 	DSN string `toml:"dsn"`
+	// MessagePrefixes selects the logical messages that the consumer may receive; see MatchesPrefix. It is nil if the key is absent.
+	MessagePrefixes []string `toml:"message_prefixes"`
 	// MaxSlots is 0 if the key is absent; use GetMaxSlots.
 	MaxSlots int `toml:"max_slots"`
 }
@@ -33,7 +36,19 @@ func (c *Consumer) GetMaxSlots() int { return cmp.Or(c.MaxSlots, defaultMaxSlots
 // GrantsAccessOf reports whether a connection that has logged in under an earlier version of the consumer may continue.
 func (c *Consumer) GrantsAccessOf(earlier *Consumer) bool {
 	isRemoved := func(name string) bool { return !slices.Contains(c.Publications, name) }
-	return c.PasswordVerifier == earlier.PasswordVerifier && c.DSN == earlier.DSN && !slices.ContainsFunc(earlier.Publications, isRemoved)
+	return c.PasswordVerifier == earlier.PasswordVerifier && c.DSN == earlier.DSN && !slices.ContainsFunc(earlier.Publications, isRemoved) &&
+		slices.Equal(c.MessagePrefixes, earlier.MessagePrefixes)
+}
+
+// MatchesPrefix reports whether an element of message_prefixes selects the prefix of a logical message. A final * stands for any text.
+func MatchesPrefix(pattern, prefix string) bool {
+	start, isWildcard := strings.CutSuffix(pattern, "*")
+	return prefix == pattern || isWildcard && strings.HasPrefix(prefix, start)
+}
+
+// HasPgoutputAddress reports whether any relay accepts consumers.
+func (c *Config) HasPgoutputAddress() bool {
+	return slices.ContainsFunc(c.Relays, func(relay Relay) bool { return relay.PgoutputAddress != "" })
 }
 
 // GetConsumer returns the consumer of the given name.
@@ -61,6 +76,11 @@ func (v validator) validateConsumer(prefix string, consumer *Consumer) {
 	v.checkPublications(prefix, fmt.Sprintf("consumer %q", consumer.Name), consumer.Publications)
 	if _, err := verifier.Parse(consumer.PasswordVerifier); err != nil && consumer.PasswordVerifier != "" {
 		v.addError(prefix+"password_verifier", "password_verifier is invalid (%v): create it with `pgfanout password-verifier`", err)
+	}
+	for _, pattern := range consumer.MessagePrefixes {
+		if strings.Contains(strings.TrimSuffix(pattern, "*"), "*") {
+			v.addError(prefix+"message_prefixes", `message_prefixes has %q, but a * must be last: write a whole prefix, or its start, such as "outbox.*"`, pattern)
+		}
 	}
 	if _, isSet := v.lines[prefix+"max_slots"]; isSet && (consumer.MaxSlots < 1 || consumer.MaxSlots > maxSlotsLimit) {
 		v.addError(prefix+"max_slots", "max_slots is %d: write 1 to %d, or remove the key", consumer.MaxSlots, maxSlotsLimit)

@@ -33,7 +33,7 @@ const consumerViewSQL = `CREATE OR REPLACE VIEW ` + consumerView + ` WITH (secur
 	GRANT SELECT ON ` + consumerView + ` TO PUBLIC; GRANT USAGE ON SCHEMA ` + ConsumerSchema + ` TO PUBLIC`
 
 // ErrConsumerSchema reports that conn's role cannot provide the view of the consumers' slots.
-var ErrConsumerSchema = errors.New("the view pg_replication_slots of a consumer lacks its slots, because the relay's role neither owns nor may create the schema " + ConsumerSchema)
+var ErrConsumerSchema = errors.New("the view pg_replication_slots and the SQL functions for slots lack the slots of a consumer, because the relay's role neither owns nor may create the schema " + ConsumerSchema)
 
 // CheckConsumerView returns ErrConsumerSchema unless the view exists or can be created. It does not trust a schema of
 // another role, who could hide any catalog or function from the consumers.
@@ -48,7 +48,7 @@ func CheckConsumerView(ctx context.Context, conn *pgx.Conn) (hasSchema, hasView 
 	return hasSchema, hasView, err
 }
 
-// CreateConsumerView writes nothing if the view exists.
+// CreateConsumerView also creates the functions for slots. It writes nothing if the view exists.
 func CreateConsumerView(ctx context.Context, conn *pgx.Conn) error {
 	if _, hasView, err := CheckConsumerView(ctx, conn); hasView || err != nil {
 		return err
@@ -62,7 +62,7 @@ func CreateConsumerView(ctx context.Context, conn *pgx.Conn) error {
 			_, err = tx.Exec(ctx, "CREATE SCHEMA "+ConsumerSchema)
 		}
 		if err == nil {
-			_, err = tx.Exec(ctx, consumerViewSQL)
+			_, err = tx.Exec(ctx, consumerViewSQL+";"+consumerFunctionsSQL)
 		}
 		return err
 	})
@@ -73,6 +73,7 @@ func dropConsumerView(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, "SET LOCAL lock_timeout = '10s';"+sqlconn.FormatEventTriggerSuppression(true)+`DO $$ BEGIN
 		IF EXISTS (SELECT FROM pg_namespace WHERE nspname = '`+ConsumerSchema+`' AND pg_has_role(nspowner, 'USAGE')) THEN
 			DROP VIEW IF EXISTS `+consumerView+`;
+			DROP FUNCTION IF EXISTS `+consumerFunctions+`;
 			BEGIN DROP SCHEMA `+ConsumerSchema+`; EXCEPTION WHEN dependent_objects_still_exist THEN END;
 		END IF; END $$`)
 	if err != nil {

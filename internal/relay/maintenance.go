@@ -56,6 +56,7 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 			m.slots.SaveLocalCopy(0)
 			return err
 		}
+		err = errors.Join(err, m.store.CompleteAnnotations(log))
 		log.EndObsoleteSegment(deleteBefore)
 		floor := log.GetFloorAt(m.store.LimitFloor(log.GetFloorAt(deleteBefore)))
 		m.slots.SaveLocalCopy(floor)

@@ -129,7 +129,7 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	r.statistics.Store(&decode.Statistics{})
 	r.store, err = datastore.New(datastore.Options{
 		FS: filesystem, Directory: settings.DataDirectory, SegmentSize: int64(settings.SegmentSize), BufferSize: int64(settings.BufferSize), Logger: logger,
-		HasPeer: len(cfg.Relays) > 1,
+		HasPeer: len(cfg.Relays) > 1, RecordsAnnotations: cfg.HasPgoutputAddress(),
 	})
 	if err != nil {
 		return nil, err

@@ -79,7 +79,8 @@ func (w *configWatcher) checkUnchanged(start *config.Config) error {
 	current := w.getConfig()
 	startSettings, _ := start.GetRelay(w.relayName) // both configurations were validated
 	currentSettings, _ := current.GetRelay(w.relayName)
-	if *startSettings != *currentSettings || start.Publisher.DSN != current.Publisher.DSN || start.CredentialsDirectory != current.CredentialsDirectory {
+	if *startSettings != *currentSettings || start.Publisher.DSN != current.Publisher.DSN || start.CredentialsDirectory != current.CredentialsDirectory ||
+		start.HasPgoutputAddress() != current.HasPgoutputAddress() {
 		return errRestartRequired
 	}
 	return nil

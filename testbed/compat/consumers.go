@@ -24,7 +24,8 @@ const (
 	// nativeSettings are those under which a relay formats text.
 	nativeSettings = " datestyle=ISO timezone=UTC intervalstyle=postgres extra_float_digits=3 bytea_output=hex xmloption=content array_nulls=on"
 	// meanReconnectCount is the mean number of transactions after which a consumer connects again.
-	meanReconnectCount = 40
+	meanReconnectCount           = 40
+	firstVersionWithOriginOption = 16
 )
 
 // consumerSlot is a slot of the relay, and a real slot with the same name and start.
@@ -50,7 +51,11 @@ type consumerComparison struct {
 func (c *consumerComparison) addConsumer(ctx context.Context, top *topology.Topology, seed uint64) (err error) {
 	c.top, c.random = top, rand.New(rand.NewPCG(seed, 1))
 	c.consumer, err = top.AddConsumer(ctx, "oracle_consumer", append([]string{"everything"}, filteredPublications...)...)
-	return err
+	if err != nil {
+		return err
+	}
+	c.consumer.Keys["message_prefixes"] = []string{"*"}
+	return top.WriteConfig()
 }
 
 // createSlots needs a publisher without open transactions. Each slice is read in text and in binary, once with two-phase commit.
@@ -65,6 +70,10 @@ func (c *consumerComparison) createSlots(ctx context.Context) error {
 			}
 			slot.options = []string{
 				fmt.Sprintf("proto_version '%d'", version), fmt.Sprintf("binary '%t'", isBinary), "publication_names '" + strings.Join(publications, ",") + "'",
+				fmt.Sprintf("messages '%t'", drawPercent(c.random, 75)),
+			}
+			if c.top.Publisher.Server.Version >= firstVersionWithOriginOption && drawPercent(c.random, 35) {
+				slot.options = append(slot.options, "origin 'none'")
 			}
 			for _, dsn := range []string{c.consumer.GetDSN(), c.top.Publisher.GetDSN()} {
 				err := useClient(ctx, dsn, func(client *oracle.Client) error {
@@ -148,7 +157,10 @@ func (c *consumerComparison) compare(ctx context.Context, log *logComparison, st
 		return err
 	}
 	defer conn.Close(ctx)
-	startLSNs := map[pg.XID]pg.LSN{}
+	startLSNs, isVerdict := map[pg.XID]pg.LSN{}, map[pg.LSN]bool{}
+	for _, transaction := range log.transactions {
+		isVerdict[transaction.EndLSN] = transaction.IsVerdict()
+	}
 	for _, slot := range c.slots {
 		var native []oracle.Message
 		err := useClient(ctx, c.top.Publisher.GetDSN()+nativeSettings, func(client *oracle.Client) (err error) {
@@ -166,7 +178,8 @@ func (c *consumerComparison) compare(ctx context.Context, log *logComparison, st
 			IsSameValue: func(typeOID pg.OID, expected, actual *pglogrepl.TupleDataColumn) bool {
 				return isSameValue(ctx, conn, typeOID, expected, actual)
 			},
-			IsSliceChanged: slot.findSliceChanges(log), StartLSNs: startLSNs,
+			IsVerdict:      func(endLSN pg.LSN) bool { return isVerdict[endLSN] },
+			IsSliceChanged: slot.findSliceChanges(log), StartLSNs: startLSNs, OmitsOrigins: slices.Contains(slot.options, "origin 'none'"),
 		}
 		if err = errors.Join(err, expectedErr, actualErr); err == nil {
 			err = comparison.Compare(expected, actual)

@@ -14,6 +14,7 @@ func (s *script) changeRows(ctx context.Context, session *session, t *table, col
 	if len(columns) == 0 {
 		return
 	}
+	s.annotateSession(ctx, session)
 	switch percentile := s.random.IntN(100); {
 	case percentile < 7:
 		s.copyRows(ctx, session, fmt.Sprintf("COPY %s (%s) FROM STDIN", t.quoteName(), formatColumns(columns, (*column).quoteName)), s.generateCopyRows(t, columns))

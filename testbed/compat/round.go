@@ -179,6 +179,7 @@ func (r *round) runScripts(ctx context.Context, run func(*script), interrupt fun
 					return err
 				}
 				defer session.conn.Close(ctx)
+				defer session.dropOrigin(ctx)
 				sessions = append(sessions, session)
 			}
 			for s := range queue {

@@ -21,6 +21,7 @@ var allLabels = []string{"new", "paid", "sent", "lost", "held", "void"}
 type script struct {
 	index            int
 	random           *rand.Rand
+	annotationRandom *rand.Rand // separate, so that a seed keeps its other statements
 	types            []values.Type
 	publisherVersion int
 	statistics       *Statistics
@@ -47,7 +48,7 @@ type script struct {
 func newScript(r *round, index int) *script {
 	s := &script{
 		index: index, random: rand.New(rand.NewPCG(r.seed, uint64(index)+1)), types: r.types, publisherVersion: r.versions[0],
-		statistics: r.statistics, labels: []string{allLabels[0], allLabels[1]}, nextLabelIndex: 2,
+		statistics: r.statistics, labels: []string{allLabels[0], allLabels[1]}, nextLabelIndex: 2, annotationRandom: rand.New(rand.NewPCG(r.seed, ^uint64(index))),
 	}
 	s.namespace = fmt.Sprintf(chooseItem(s.random, "case_%d_", `case_%d_ "É"`), index)
 	s.publishesSchema = drawPercent(s.random, 12)

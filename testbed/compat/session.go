@@ -26,6 +26,8 @@ type session struct {
 	number         int
 	conn           *pgx.Conn
 	savepointCount int
+	originName     string // of the session's replication origin, which hasOrigin selects
+	hasOrigin      bool
 }
 
 func openSession(ctx context.Context, database topology.Database, number int) (*session, error) {

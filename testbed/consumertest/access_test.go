@@ -46,11 +46,11 @@ func TestConsumerIsConfined(t *testing.T) {
 	const start = "START_REPLICATION SLOT items LOGICAL 0/0 (proto_version '4', publication_names "
 	for _, test := range []struct{ command, code, text string }{
 		{start + "'items,secrets')", "42501", `permission denied for publication "secrets"`},
-		{start + "'items', messages 'true')", "0A000", "messages = true is not supported"},
-		{start + "'items', origin 'none')", "0A000", "origin = none is not supported"},
+		{start + "'items', messages 'true')", "42501", "has no message_prefixes"},
+		{start + "'items', retain_dead_tuples 'true')", "0A000", "is not supported"},
 		{"SELECT * FROM secret", "42501", "permission denied"},
 		{"SELECT * FROM pgfanout.slots", "42501", "permission denied"},
-		{"SELECT pg_create_logical_replication_slot('real', 'pgoutput')", "42501", ""},
+		{"SELECT pg_catalog.pg_create_logical_replication_slot('real', 'pgoutput')", "42501", ""},
 		{"CREATE_REPLICATION_SLOT other LOGICAL wal2json", "0A000", "serves only pgoutput"},
 		{"CREATE_REPLICATION_SLOT other LOGICAL pgoutput (SNAPSHOT 'use')", "55000", "inside a transaction"},
 		{"BASE_BACKUP", "0A000", "only logical replication"},
@@ -201,6 +201,16 @@ func TestCheckReportsWiderPrivileges(t *testing.T) {
 	requireFindings("cannot copy the initial rows of public.tag", "may stream 3 tables")
 	f.Publisher.MustExec(t, "GRANT SELECT ON tag TO reports")
 	requireFindings("may stream 3 tables")
+	// A root shows only the rows of its partitions, but ignores their policies and privileges.
+	f.Publisher.MustExec(t, "ALTER PUBLICATION items SET (publish_via_partition_root = false)")
+	requireFindings("may stream 3 tables")
+	for _, partition := range []string{"part_1 WHERE (id > 0)", "tag"} {
+		f.Publisher.MustExec(t, "REVOKE SELECT ON part_1 FROM reports; ALTER PUBLICATION items SET TABLE item (id, note) WHERE (id > 0), tag, "+partition)
+		if result, err := f.RunCommand(f.ctx, "check"); err != nil || !strings.Contains(result.Stdout, "read public.part, outside") {
+			t.Fatalf("with %s: expected a finding for public.part, actual %s, %v", partition, result.Stdout, err)
+		}
+	}
+	f.Publisher.MustExec(t, "GRANT SELECT ON part_1 TO reports; ALTER PUBLICATION items ADD TABLE part")
 	f.Publisher.MustExec(t, "CREATE ROLE owner; GRANT SELECT ON secret TO owner; ALTER PUBLICATION items OWNER TO owner; ALTER ROLE reports NOINHERIT; GRANT owner TO reports")
 	requireFindings(`can widen publication "items"`, "read public.secret, outside", "may stream 3 tables")
 	f.consumer.Keys["dsn"] = f.Publisher.GetDSN()

@@ -140,15 +140,22 @@ func (f *fixture) readError(client *oracle.Client) ([]oracle.Message, error) {
 	return client.ReadUntil(f.ctx, ^pg.LSN(0))
 }
 
-// describeMessages returns a letter for each message other than Relation and Type, and adds the first value of an Insert.
+// describeMessages returns a letter for each message other than Relation and Type, and adds the first value of an Insert, the content of a Message and the name of an Origin.
 func describeMessages(t *testing.T, messages []oracle.Message) string {
 	var words []string
 	for _, message := range messages {
 		word := string(message.Data[:1])
-		if word == "I" {
-			insert, err := pglogrepl.Parse(message.Data)
+		if strings.Contains("IMO", word) {
+			parsed, err := pglogrepl.Parse(message.Data)
 			requireNoError(t, err)
-			word += string(insert.(*pglogrepl.InsertMessage).Tuple.Columns[0].Data)
+			switch parsed := parsed.(type) {
+			case *pglogrepl.InsertMessage:
+				word += string(parsed.Tuple.Columns[0].Data)
+			case *pglogrepl.LogicalDecodingMessage:
+				word += string(parsed.Content)
+			case *pglogrepl.OriginMessage:
+				word += parsed.Name
+			}
 		}
 		if word != "R" && word != "Y" {
 			words = append(words, word)

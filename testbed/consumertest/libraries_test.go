@@ -15,17 +15,38 @@ import (
 	"pgfanout/testbed/topology"
 )
 
+func findClientsDirectory(t *testing.T) string {
+	clientsDirectory, err := filepath.Abs("../../bin/clients")
+	requireNoError(t, err)
+	if _, err := os.Stat(filepath.Join(clientsDirectory, "checksum")); err != nil {
+		t.Fatalf("%v; run scripts/install-clients", err)
+	}
+	return clientsDirectory
+}
+
+// This is no test of Debezium itself.
+func TestStatementsOfChangeDataCapture(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t, topology.Options{})
+	f.consumer.Keys["message_prefixes"] = []string{"outbox"}
+	f.startRelays()
+	clientsDirectory := findClientsDirectory(t)
+	output, err := exec.CommandContext(f.ctx, filepath.Join(clientsDirectory, "bin/java"), "-cp", filepath.Join(clientsDirectory, "usr/share/java/postgresql.jar"), "testdata/Capture.java",
+		fmt.Sprintf("jdbc:postgresql://%s/publisher?user=reports&password=%s", f.Relays[0].GetPgoutputAddress(), topology.ConsumerPassword),
+		fmt.Sprintf("jdbc:postgresql://%s:%d/publisher?user=postgres", f.Publisher.Server.Host, f.Publisher.Server.Port)).CombinedOutput()
+	if expected := "snapshot rows 0\nBRIMC\nadvanced true\nBRIMC\n"; err != nil || string(output) != expected {
+		t.Fatalf("expected %q, actual %s, %v", expected, output, err)
+	}
+	f.waitForSlotNames("")
+}
+
 // Each client authenticates with SCRAM, over TLS where that is its default, and receives and confirms the same two transactions.
 func TestClientLibraries(t *testing.T) {
 	t.Parallel()
 	f := createFixture(t, topology.Options{Keys: topology.Keys{"credentials_directory": "credentials"}})
 	f.MustRunCommand(t, "credentials")
 	f.startRelays()
-	clientsDirectory, err := filepath.Abs("../../bin/clients")
-	requireNoError(t, err)
-	if _, err := os.Stat(filepath.Join(clientsDirectory, "checksum")); err != nil {
-		t.Fatalf("%v; run scripts/install-clients", err)
-	}
+	clientsDirectory := findClientsDirectory(t)
 	address := f.Relays[0].GetPgoutputAddress()
 	commandLines := map[string][]string{
 		"psycopg2": {"python", "testdata/client.py", f.consumer.GetDSN()},

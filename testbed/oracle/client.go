@@ -97,9 +97,9 @@ func (c *Client) parseCopyData(ctx context.Context, data []byte) (Message, error
 	return message, err
 }
 
-// IsOutcome reports whether the message is a Commit, a Prepare or a verdict.
+// IsOutcome reports whether the message is a Commit, a Prepare, a verdict or a nontransactional Message.
 func (m Message) IsOutcome() bool {
-	return len(m.Data) > 0 && slices.Contains([]byte("CPKr"), m.Data[0])
+	return len(m.Data) > 0 && (slices.Contains([]byte("CPKr"), m.Data[0]) || m.Data[0] == 'M' && m.Data[1] == 0)
 }
 
 // ReadUntil returns the messages until the server has sent everything below endLSN. With an error it returns those so far.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pglogrepl"
@@ -13,15 +14,19 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-const maxDifferenceCount = 5
+const (
+	maxDifferenceCount  = 5
+	messagePrefixOffset = 10
+)
 
-// StreamTransaction is a transaction or a verdict of a pgoutput stream.
+// StreamTransaction is a transaction, a verdict or a nontransactional message of a pgoutput stream.
 type StreamTransaction struct {
-	Begin, Outcome Message // Begin has no Data for a verdict
+	Begin, Outcome Message // only a transaction has Data in Begin
+	Origin         Message
 	Changes        []StreamChange
 }
 
-// StreamChange is a row or Truncate message, with what the stream has said about its tables.
+// StreamChange is a row, Truncate or Message message, with what the stream has said about its tables.
 type StreamChange struct {
 	Message
 	// Descriptions has, for each table, the last Relation message and the Type messages directly before it.
@@ -41,16 +46,18 @@ func (t *StreamTransaction) getGID() string {
 	return ""
 }
 
+func (t *StreamTransaction) getFirstLSN() pg.LSN { return max(t.Begin.WALStart, t.Origin.WALStart) }
+
 func (t *StreamTransaction) getXID() pg.XID {
 	offset := map[byte]int{'B': 17, 'b': 25}[t.Begin.Data[0]]
 	return pg.XID(binary.BigEndian.Uint32(t.Begin.Data[offset:]))
 }
 
 func (t *StreamTransaction) String() string {
-	return fmt.Sprintf("transaction %c from %s to %s with %d changes", t.getKind(), t.Begin.WALStart, t.Outcome.WALStart, len(t.Changes))
+	return fmt.Sprintf("transaction %c from %s to %s with %d changes", t.getKind(), t.getFirstLSN(), t.Outcome.WALStart, len(t.Changes))
 }
 
-// GroupMessages divides a stream into transactions. It omits the changes of the relays' own tables.
+// GroupMessages divides a stream into transactions. It omits the changes of the relays' own tables, and pgfanout's own logical messages.
 func GroupMessages(messages []Message) (transactions []StreamTransaction, err error) {
 	var open StreamTransaction
 	var types []byte
@@ -59,6 +66,9 @@ func GroupMessages(messages []Message) (transactions []StreamTransaction, err er
 		switch kind := message.Data[0]; {
 		case kind == 'B' || kind == 'b':
 			open = StreamTransaction{Begin: message}
+		case kind == 'O':
+			open.Origin = message
+		case kind == 'M' && bytes.HasPrefix(message.Data[messagePrefixOffset:], []byte("pgfanout\x00")):
 		case message.IsOutcome():
 			open.Outcome = message
 			transactions, open = append(transactions, open), StreamTransaction{}
@@ -120,6 +130,11 @@ type StreamComparison struct {
 	// each row by the state at its LSN, and a relay by the state at the commit.
 	IsSliceChanged func(startLSN, endLSN pg.LSN) bool
 
+	// IsVerdict reports whether the record that ends at endLSN is a COMMIT PREPARED.
+	IsVerdict func(endLSN pg.LSN) bool
+	// OmitsOrigins tells that both streams have origin = none. pgoutput then selects a verdict by its own origin, and a relay by that of its PREPARE.
+	OmitsOrigins bool
+
 	// StartLSNs has the first LSN of each transaction. Compare adds those of its expected stream, so the comparison of a
 	// complete stream should precede that of a slice.
 	StartLSNs map[pg.XID]pg.LSN
@@ -133,6 +148,7 @@ type StreamComparison struct {
 // Compare returns an error with the first differences.
 func (c *StreamComparison) Compare(expected, actual []StreamTransaction) error {
 	c.verdicts = findVerdicts(expected)
+	maps.Copy(c.verdicts, findVerdicts(actual))
 	isSent := map[string]bool{} // by the GID of the last PREPARE
 	// pgoutput omits some or all messages of a prepared transaction that has written nothing to WAL.
 	isRowless := map[string]bool{}
@@ -147,10 +163,16 @@ func (c *StreamComparison) Compare(expected, actual []StreamTransaction) error {
 		}
 		var err error
 		switch isServed := served.Outcome.Data != nil; {
+		case isServed && served.getKind() == 'M' || native.Outcome.Data != nil && native.getKind() == 'M':
+			if c.EqualMessageCount++; !bytes.Equal(native.Outcome.Data, served.Outcome.Data) {
+				err = fmt.Errorf("nontransactional message: expected %.300q, actual %.300q", native.Outcome.Data, served.Outcome.Data)
+			}
 		case served.Begin.Data != nil && served.getKind() == 'P' && len(served.Changes) == 0 && native.Begin.Data == nil:
 			isRowless[served.getGID()] = true
 		case isServed && served.Begin.Data == nil && isRowless[served.getGID()]:
 			delete(isRowless, served.getGID())
+		case c.OmitsOrigins && native.Begin.Data == nil && served.Begin.Data == nil:
+			err = c.compareSelectedVerdict(&native, &served, isSent)
 		case native.Outcome.Data == nil && len(served.Changes) > 0:
 			err = c.exemptDifference(&served, fmt.Errorf("unexpected %s: %s", &served, served.Changes[0]))
 		case native.Outcome.Data == nil:
@@ -168,12 +190,29 @@ func (c *StreamComparison) Compare(expected, actual []StreamTransaction) error {
 	return errors.Join(differences...)
 }
 
+// compareSelectedVerdict takes a zero value for a verdict that one of the streams has omitted.
+func (c *StreamComparison) compareSelectedVerdict(native, served *StreamTransaction, isSent map[string]bool) error {
+	present, isServed := native, served.Outcome.Data != nil
+	if isServed {
+		present = served
+	}
+	defer delete(isSent, present.getGID())
+	switch {
+	case isServed != isSent[present.getGID()]:
+		return fmt.Errorf("%s: its PREPARE was served = %t, but the verdict = %t", present, !isServed, isServed)
+	case isServed && native.Outcome.Data != nil:
+		return c.compareTransaction(native, served)
+	default:
+		return nil
+	}
+}
+
 func findVerdicts(transactions []StreamTransaction) map[pg.LSN]Message {
 	verdicts, prepareLSNs := map[pg.LSN]Message{}, map[string]pg.LSN{}
 	for _, transaction := range transactions {
 		if transaction.getKind() == 'P' {
 			prepareLSNs[transaction.getGID()] = transaction.Outcome.WALStart
-		} else if transaction.getKind() != 'C' {
+		} else if transaction.getKind() == 'K' || transaction.getKind() == 'r' {
 			verdicts[prepareLSNs[transaction.getGID()]] = transaction.Outcome
 		}
 	}
@@ -204,14 +243,14 @@ func (c *StreamComparison) exemptDifference(transaction *StreamTransaction, diff
 
 // compareTransaction takes a zero served for a transaction that the relay has omitted. pgoutput may send only a prefix of a transaction that is rolled back.
 func (c *StreamComparison) compareTransaction(native, served *StreamTransaction) error {
-	if native.Begin.Data != nil {
-		c.StartLSNs[native.getXID()] = min(native.Begin.WALStart, cmp.Or(c.StartLSNs[native.getXID()], native.Begin.WALStart))
+	if native.getFirstLSN() != 0 {
+		c.StartLSNs[native.getXID()] = min(native.getFirstLSN(), cmp.Or(c.StartLSNs[native.getXID()], native.getFirstLSN()))
 	}
 	if served.Outcome.Data != nil {
 		if !bytes.Equal(native.Begin.Data, served.Begin.Data) || !bytes.Equal(native.Outcome.Data, served.Outcome.Data) {
 			return fmt.Errorf("%s: expected %q and %q, actual %q and %q", native, native.Begin.Data, native.Outcome.Data, served.Begin.Data, served.Outcome.Data)
 		}
-		if err := served.checkWALStarts(); err != nil {
+		if err := served.compareBeginning(native, c.IsVerdict(native.Outcome.WALStart)); err != nil {
 			return err
 		}
 		c.EqualMessageCount++
@@ -219,13 +258,24 @@ func (c *StreamComparison) compareTransaction(native, served *StreamTransaction)
 	return c.exemptDifference(native, c.compareChanges(native, served, c.isRolledBack(native)))
 }
 
-// checkWALStarts requires that a client which confirms any message before the outcome receives the transaction again.
-func (t *StreamTransaction) checkWALStarts() error {
-	recordLSN := pg.LSN(binary.BigEndian.Uint64(t.Outcome.Data[2:]))
-	for _, change := range t.Changes {
-		if change.WALStart >= recordLSN || t.Begin.WALStart >= recordLSN {
-			return fmt.Errorf("%s: expected WAL starts below %s, actual %s", t, recordLSN, change.WALStart)
-		}
+// compareBeginning compares the Origin messages and the first LSNs. A relay's Begin Prepare has that of the first heap record or logical message.
+func (t *StreamTransaction) compareBeginning(native *StreamTransaction, isVerdict bool) error {
+	// For a COMMIT PREPARED, pgoutput looks up the origin's name as of the PREPARE, when its ID may have had none, or another.
+	const originNameOffset = 9
+	isSameOrigin := bytes.Equal(native.Origin.Data, t.Origin.Data) ||
+		isVerdict && t.Origin.Data != nil && (native.Origin.Data == nil || bytes.HasPrefix(t.Origin.Data, native.Origin.Data[:originNameOffset]))
+	if !isSameOrigin || (native.Begin.WALStart == 0) != (t.Begin.WALStart == 0) {
+		return fmt.Errorf("%s: expected Begin at %s and Origin %q, actual %s and %q", native, native.Begin.WALStart, native.Origin.Data, t.Begin.WALStart, t.Origin.Data)
+	}
+	minLSN, maxLSN := native.getFirstLSN(), t.Outcome.WALStart
+	if len(t.Changes) > 0 {
+		maxLSN = t.Changes[0].WALStart
+	}
+	if t.getKind() == 'C' && len(t.Changes) > 0 && len(native.Changes) > 0 && native.Changes[0].WALStart == minLSN {
+		minLSN = maxLSN // compareChanges decides whether the first changes may differ
+	}
+	if t.getFirstLSN() < minLSN || t.getFirstLSN() > maxLSN {
+		return fmt.Errorf("%s: expected a first LSN from %s to %s, actual %s", native, minLSN, maxLSN, t.getFirstLSN())
 	}
 	return nil
 }
@@ -238,6 +288,9 @@ func (c *StreamComparison) compareChanges(native, served *StreamTransaction, all
 		actual := served.Changes[index]
 		if !slices.EqualFunc(expected.Descriptions, actual.Descriptions, bytes.Equal) {
 			return fmt.Errorf("%s: the tables of change %d differ:\nexpected %q\nactual   %q", native, index, expected.Descriptions, actual.Descriptions)
+		}
+		if expected.WALStart != actual.WALStart {
+			return fmt.Errorf("%s: change %d: expected LSN %s, actual %s\nexpected %s\nactual   %s", native, index, expected.WALStart, actual.WALStart, expected, actual)
 		}
 		if err := c.comparePayloads(expected, actual); err != nil {
 			return fmt.Errorf("%s: change %d: %w\nexpected %s\nactual   %s", native, index, err, expected, actual)
@@ -258,11 +311,6 @@ func (c StreamChange) String() string {
 }
 
 func (c *StreamComparison) comparePayloads(expected, actual StreamChange) error {
-	const truncateFlagsOffset, cascadeFlag = 5, 1
-	if expected.Data[0] == 'T' {
-		expected.Data = slices.Clone(expected.Data)
-		expected.Data[truncateFlagsOffset] &^= cascadeFlag
-	}
 	if bytes.Equal(expected.Data, actual.Data) {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
 )
@@ -21,7 +22,7 @@ const maxListedCount = 5
 
 // checkConsumer examines a consumer's slice, and its role. Only the privileges of that role confine the consumer's SQL.
 func (c *checker) checkConsumer(ctx context.Context, consumer *config.Consumer) (summary string, err error) {
-	if !slices.ContainsFunc(c.config.Relays, func(relay config.Relay) bool { return relay.PgoutputAddress != "" }) {
+	if !c.config.HasPgoutputAddress() {
 		c.addFinding(SeverityError, "no relay accepts its connections", `add pgoutput_address = "127.0.0.1:7432" to a [[relay]]`)
 	}
 	targets, err := c.publisher.ResolveTargets(&config.Subscription{Publications: consumer.Publications})
@@ -93,17 +94,32 @@ type tableAccess struct {
 	// ReachableNumbers has the columns that the role may select, also after SET ROLE, and DirectNumbers those that a copy can select.
 	ReachableNumbers, DirectNumbers []int16
 	HasRowSecurity                  bool
+	// ReachableNames are the names of ReachableNumbers. LeafOIDs has the leaves of a partitioned table, and otherwise the relation itself.
+	ReachableNames []string
+	LeafOIDs       []pg.OID
+}
+
+// isConfinedTo reports whether the role reads through the relation only what target publishes of one of its leaves.
+func (a *tableAccess) isConfinedTo(target *publication.Target, decodeText func(string) string) bool {
+	return target != nil && (target.CopyFilters == nil || a.HasRowSecurity) && !slices.ContainsFunc(a.ReachableNames, func(name string) bool {
+		return !slices.ContainsFunc(target.Table.Columns, func(column schema.Column) bool { return decodeText(column.Name) == name })
+	})
 }
 
 // tableAccessSQL omits the catalogs and the views of extensions, which every role may read.
 const tableAccessSQL = `WITH reachable AS (SELECT oid FROM pg_roles WHERE pg_has_role(oid, 'MEMBER'))
 	SELECT c.oid::int8, c.oid::regclass::text,
-		ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND EXISTS (
-			SELECT FROM reachable r WHERE has_column_privilege(r.oid, c.oid, attnum, 'SELECT') AND has_schema_privilege(r.oid, relnamespace, 'USAGE'))),
+		reachable_numbers,
 		ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 			AND has_column_privilege(c.oid, attnum, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')),
-		row_security_active(c.oid)
-	FROM pg_class c WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't' AND relnamespace::regnamespace::text <> '` + publisher.ConsumerSchema + `'
+		row_security_active(c.oid), reachable_names,
+		ARRAY(WITH RECURSIVE tree (oid, kind) AS (SELECT c.oid, c.relkind UNION ALL
+				SELECT child.oid, child.relkind FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class child ON child.oid = inhrelid WHERE kind = 'p')
+			SELECT oid::int8 FROM tree WHERE kind <> 'p')
+	FROM pg_class c, LATERAL (SELECT array_agg(attnum) AS reachable_numbers, array_agg(attname::text) AS reachable_names FROM pg_attribute
+		WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND EXISTS (
+			SELECT FROM reachable r WHERE has_column_privilege(r.oid, c.oid, attnum, 'SELECT') AND has_schema_privilege(r.oid, relnamespace, 'USAGE'))) reachable_columns
+	WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't' AND relnamespace::regnamespace::text <> '` + publisher.ConsumerSchema + `'
 		AND (relkind = 'r' OR NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'))
 	ORDER BY 2`
 
@@ -123,7 +139,10 @@ func (c *checker) checkConsumerPrivileges(ctx context.Context, conn *pgx.Conn, r
 	for _, table := range tables {
 		target := byOID[table.OID]
 		if target == nil {
-			if len(table.ReachableNumbers) > 0 && !isCovered[table.OID] {
+			isOutside := func(leaf pg.OID) bool {
+				return !isCovered[leaf] && !table.isConfinedTo(byOID[leaf], c.publisher.DecodeText)
+			}
+			if len(table.ReachableNumbers) > 0 && slices.ContainsFunc(table.LeafOIDs, isOutside) {
 				outside = append(outside, table.Name)
 			}
 			continue

@@ -44,9 +44,11 @@ type Options struct {
 	BufferSize  int64
 	Logger      *slog.Logger
 	HasPeer     bool // from which unreadable metadata can be replaced
+	// RecordsAnnotations is that of decode.Options.
+	RecordsAnnotations bool
 }
 
-// Store is a data directory. The getters, SaveOldestActiveLSN and OpenCheckpoint are safe for concurrent use;
+// Store is a data directory. The getters, SaveOldestActiveLSN, CompleteAnnotations and OpenCheckpoint are safe for concurrent use;
 // all other methods must be called one at a time.
 type Store struct {
 	options          Options
@@ -62,6 +64,9 @@ type Store struct {
 	decoder    *decode.Decoder // nil while closed, or if only the log is usable
 	checkpoint pg.Position     // zero if decoder is nil
 	fallbacks  []pg.Position   // ascending
+	// openedEndLSN is the end that annotatedLog had when it was opened.
+	openedEndLSN pg.LSN
+	annotatedLog *changelog.Log
 	// endFingerprint is the highest argument of RecordFingerprint.
 	endFingerprint wal.Fingerprint
 }
@@ -86,7 +91,10 @@ func (s *Store) getLogOptions() changelog.Options {
 }
 
 func (s *Store) getDecoderOptions(log *changelog.Log) decode.Options {
-	return decode.Options{FS: s.options.FS, Directory: s.getPath(transfer.DecoderDirectory), BufferSize: s.options.BufferSize, Output: log.Append, RowFiles: log}
+	return decode.Options{
+		FS: s.options.FS, Directory: s.getPath(transfer.DecoderDirectory), BufferSize: s.options.BufferSize, Output: log.Append, RowFiles: log,
+		RecordsAnnotations: s.options.RecordsAnnotations,
+	}
 }
 
 // GetLog returns the change log, or nil if it is not open.
@@ -118,6 +126,9 @@ func (s *Store) Open() error {
 		return ClassifyError(err)
 	}
 	s.setOpen(log, nil, pg.Position{})
+	if err := s.startAnnotations(log); err != nil {
+		return err
+	}
 	if err := s.loadFallbacks(); err != nil {
 		return err
 	}
@@ -218,6 +229,9 @@ func (s *Store) Create(bootstrap *catalog.Bootstrap) error {
 		return errors.Join(err, log.Close())
 	}
 	checkpoint, err := decoder.StartCheckpoint()
+	if err == nil && s.options.RecordsAnnotations {
+		err = log.SetAnnotatedLSN(start.LSN)
+	}
 	if err == nil {
 		err = checkpoint.Commit()
 	}

@@ -32,27 +32,40 @@ func (s *Server) logCommandFailure(ctx context.Context, consumer *config.Consume
 	}
 }
 
-// runCommand runs a replication command, which a cancel request can end.
-func (s *session) runCommand(sessionCtx context.Context, parsed command.Command) (err error) {
+// runCommand runs a replication command.
+func (s *session) runCommand(sessionCtx context.Context, parsed command.Command) error {
 	if s.getTransactionStatus() == 'E' {
 		return wire.NewError(wire.CodeFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 	}
+	return s.runCancelable(sessionCtx, func(ctx context.Context) (err error) {
+		switch parsed := parsed.(type) {
+		case command.IdentifySystem:
+			err = s.identifySystem()
+		case command.CreateSlot:
+			var created snapshot.Snapshot
+			if created, err = s.createSlot(ctx, parsed); err == nil {
+				s.sendCreatedSlot(parsed.Slot, created)
+			}
+		case command.AlterSlot:
+			err = s.alterSlot(ctx, parsed)
+		case command.DropSlot:
+			if err = s.dropSlot(ctx, parsed); err == nil {
+				s.conn.SendCompletion("DROP_REPLICATION_SLOT")
+			}
+		case command.StartReplication:
+			err = s.startReplication(ctx, parsed)
+		}
+		return err
+	})
+}
+
+// runCancelable calls run with a context that a cancel request ends.
+func (s *session) runCancelable(sessionCtx context.Context, run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(sessionCtx)
 	defer cancel(nil)
 	s.cancelCommand.Store(&cancel)
 	defer s.cancelCommand.Store(nil)
-	switch parsed := parsed.(type) {
-	case command.IdentifySystem:
-		err = s.identifySystem()
-	case command.CreateSlot:
-		err = s.createSlot(ctx, parsed)
-	case command.AlterSlot:
-		err = s.alterSlot(ctx, parsed)
-	case command.DropSlot:
-		err = s.dropSlot(ctx, parsed)
-	case command.StartReplication:
-		err = s.startReplication(ctx, parsed)
-	}
+	err := run(ctx)
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -131,7 +144,6 @@ func (s *session) dropSlot(ctx context.Context, drop command.DropSlot) (err erro
 	}
 	if err == nil {
 		s.server.Logger.Info("slot dropped", "consumer", s.consumer.Name, "slot", drop.Slot)
-		s.conn.SendCompletion("DROP_REPLICATION_SLOT")
 	}
 	return err
 }
@@ -149,18 +161,21 @@ func (s *session) checkSnapshotAction(action command.SnapshotAction) error {
 	}
 }
 
-func (s *session) createSlot(ctx context.Context, create command.CreateSlot) error {
+func (s *session) createSlot(ctx context.Context, create command.CreateSlot) (exported snapshot.Snapshot, err error) {
 	log, err := s.getLog()
-	if err = errors.Join(s.checkSnapshotAction(create.Snapshot), err); err != nil {
-		return err
+	if err = errors.Join(s.checkSnapshotAction(create.Snapshot), err); err == nil {
+		err = s.waitForAnnotations(ctx, log)
+	}
+	if err != nil {
+		return exported, err
 	}
 	findRestartLSN := func() (pg.LSN, error) { return s.server.Relay.GetOldestActiveLSN(log) }
 	task.Poll(ctx, oldestActiveInterval, oldestActiveTimeout, func() bool { _, err := findRestartLSN(); return err == nil })
 	lease, err := s.server.slots.Create(ctx, s.newLeaseRequest(create.Slot), s.consumer, findRestartLSN)
 	if err != nil {
-		return err
+		return exported, err
 	}
-	exported, err := s.takeSnapshot(ctx, log, lease.GetSlot().RestartLSN, create.Snapshot)
+	exported, err = s.takeSnapshot(ctx, log, lease.GetSlot().RestartLSN, create.Snapshot)
 	if err == nil {
 		err = lease.Activate(ctx, pg.Position{Timeline: log.GetEnd().Timeline, LSN: exported.ConsistentLSN}, create.IsTemporary, create.IsTwoPhase)
 	}
@@ -173,17 +188,19 @@ func (s *session) createSlot(ctx context.Context, create command.CreateSlot) err
 	} else {
 		s.releaseLease(ctx, lease)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		s.server.Logger.Info("slot created", "consumer", s.consumer.Name, "slot", create.Slot, "lsn", exported.ConsistentLSN, "snapshot_attempt_count", exported.AttemptCount)
 	}
-	s.server.Logger.Info("slot created", "consumer", s.consumer.Name, "slot", create.Slot, "lsn", exported.ConsistentLSN, "snapshot_attempt_count", exported.AttemptCount)
+	return exported, err
+}
+
+func (s *session) sendCreatedSlot(slotName string, exported snapshot.Snapshot) {
 	s.conn.SendRow(
-		wire.Column{Name: "slot_name", Type: datum.TextOID, Value: create.Slot},
+		wire.Column{Name: "slot_name", Type: datum.TextOID, Value: slotName},
 		wire.Column{Name: "consistent_point", Type: datum.TextOID, Value: exported.ConsistentLSN.String()},
 		wire.Column{Name: "snapshot_name", Type: datum.TextOID, Value: exported.Name},
 		wire.Column{Name: "output_plugin", Type: datum.TextOID, Value: command.Plugin})
 	s.conn.SendCompletion("CREATE_REPLICATION_SLOT")
-	return nil
 }
 
 // takeSnapshot leaves the snapshot in snapshotConn. A slot without a snapshot needs one too: its client may read the tables
@@ -193,7 +210,7 @@ func (s *session) takeSnapshot(ctx context.Context, log *changelog.Log, oldestAc
 	if err != nil {
 		return exported, err
 	}
-	if s.snapshotConn, err = target.ConnectForSnapshot(ctx); err != nil {
+	if s.snapshotConn, err = target.ConnectInternally(ctx, "pgfanout snapshot"); err != nil {
 		return exported, s.server.convertConnectError(err)
 	}
 	exported, err = s.server.exporter.Export(ctx, s.snapshotConn, snapshot.Source{

@@ -89,6 +89,9 @@ func (s *Server) checkAvailable(consumer *config.Consumer) error {
 		if floor := log.GetFloor(); current.IsRetainingLog() && current.RestartLSN < floor {
 			return fmt.Errorf("slot %s needs the change log from %s, but the log of this relay starts at %s", current.Name, current.RestartLSN, floor)
 		}
+		if err := checkAnnotations(log, current); err != nil {
+			return err
+		}
 	}
 	if slots = slices.DeleteFunc(slots, func(current slot.Slot) bool { return !current.IsRetainingLog() }); len(slots) == 0 {
 		return s.Relay.CheckPreferred("")

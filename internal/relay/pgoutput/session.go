@@ -31,6 +31,7 @@ const (
 
 // session is an authenticated connection.
 type session struct {
+	ctx           context.Context // ends with the session
 	server        *Server
 	conn          *wire.Conn
 	consumer      *config.Consumer
@@ -61,7 +62,7 @@ func (s *Server) serveSession(serverCtx context.Context, conn *wire.Conn, consum
 	ctx, end := context.WithCancelCause(context.WithoutCancel(serverCtx))
 	defer end(nil)
 	defer context.AfterFunc(serverCtx, func() { end(wire.NewError(wire.CodeAdministratorRequest, "relay %s is stopping", s.Settings.Name)) })()
-	current := &session{server: s, conn: conn, consumer: consumer, end: end, temporaryLeases: map[string]*slots.Lease{}}
+	current := &session{ctx: ctx, server: s, conn: conn, consumer: consumer, end: end, temporaryLeases: map[string]*slots.Lease{}}
 	if err := s.addSession(current); err != nil {
 		return wire.NewError(sqlconn.CodeTooManyConnections, "%v", err)
 	}
@@ -148,11 +149,12 @@ func (s *session) connectUpstream(sessionCtx context.Context) (*upstream.Session
 	if err := sessionCtx.Err(); err != nil { // interruptIO may have missed the connection
 		return nil, err
 	}
+	opened.HandleSlotCalls(s.ctx, target, func(call publisher.SlotCall) (pg.LSN, error) { return s.runSlotCall(s.ctx, call) })
 	return opened, s.addSlotView(ctx, opened)
 }
 
-// addSlotView makes the unqualified name pg_replication_slots denote the consumer's slots. A relay that may not create that view
-// still serves the clients that do not need it.
+// addSlotView makes the unqualified names of pg_replication_slots and of the functions for slots denote the consumer's slots.
+// A relay that may not create these still serves the clients that do not need them.
 func (s *session) addSlotView(ctx context.Context, opened *upstream.Session) error {
 	err := s.server.Relay.CreateSlotView(ctx)
 	if errors.Is(err, publisher.ErrConsumerSchema) {

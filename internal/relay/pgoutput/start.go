@@ -31,10 +31,13 @@ func (s *session) startReplication(ctx context.Context, start command.StartRepli
 	if err != nil {
 		return err
 	}
-	options := changestream.Options{Log: log, ToastValues: s.server.ToastValues, SpoolDirectory: s.server.Settings.DataDirectory}
+	options := changestream.Options{Log: log, ToastValues: s.server.ToastValues, SpoolDirectory: s.server.Settings.DataDirectory, OmitsOrigins: start.OmitsOrigins}
 	clientEncoding, err := s.chooseFormat(ctx, &options, start.IsBinary)
 	if err == nil {
 		options.Publications, err = s.authorizePublications(log, clientEncoding, start.Publications)
+	}
+	if err == nil && start.IncludesMessages {
+		options.MessagePrefixes, err = s.authorizeMessages(log)
 	}
 	// The client may have come from a faster relay, or have just created its publication.
 	if err == nil && (start.LSN > log.GetEnd().LSN || publication.CheckPublications(log.GetState(), options.Publications) != nil) {
@@ -99,7 +102,20 @@ func (s *session) authorizePublications(log *changelog.Log, clientEncoding strin
 	return publication.EncodeNames(log.GetState(), names)
 }
 
+// authorizeMessages returns the consumer's prefixes in the server encoding. Without that key, a client would silently lack its messages.
+func (s *session) authorizeMessages(log *changelog.Log) ([]string, error) {
+	if s.consumer.MessagePrefixes == nil {
+		err := wire.NewError(sqlconn.CodeInsufficientPrivilege, "permission denied for logical messages: consumer %q has no message_prefixes", s.consumer.Name)
+		err.Hint = `Add message_prefixes = ["PREFIX"] to the [[consumer]], or message_prefixes = [] if the client needs no message.`
+		return nil, err
+	}
+	return publication.EncodeNames(log.GetState(), s.consumer.MessagePrefixes)
+}
+
 func (s *session) streamSlot(ctx context.Context, lease *slots.Lease, start command.StartReplication, options changestream.Options) error {
+	if err := checkAnnotations(options.Log, lease.GetSlot()); err != nil {
+		return s.server.newUnavailableError(err)
+	}
 	progress, err := lease.StartStream(ctx, slots.StartRequest{LSN: start.LSN, IsTwoPhase: start.IsTwoPhase, Log: options.Log})
 	if err != nil {
 		return err

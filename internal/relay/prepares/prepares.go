@@ -84,7 +84,7 @@ func FindVerdicts(ctx context.Context, log *changelog.Log, headers map[pg.LSN]en
 // ListUnresolved returns the Prepare entries up to position whose verdicts follow it, in LSN order. It
 // returns changelog.ErrBelowFloor if the log shows that it no longer has one of them.
 func ListUnresolved(ctx context.Context, log *changelog.Log, position pg.LSN) ([]entry.Header, error) {
-	startLSN, err := findOldestUnresolvedLSN(ctx, log, position)
+	startLSN, err := FindOldestUnresolvedLSN(ctx, log, position)
 	if err != nil {
 		return nil, err
 	}
@@ -100,9 +100,9 @@ func ListUnresolved(ctx context.Context, log *changelog.Log, position pg.LSN) ([
 	return slices.SortedFunc(maps.Values(unresolved), func(left, right entry.Header) int { return cmp.Compare(left.LSN, right.LSN) }), err
 }
 
-// findOldestUnresolvedLSN returns a lower bound of the Prepare entries that are unresolved at position.
+// FindOldestUnresolvedLSN returns a lower bound of the Prepare entries that are unresolved at position.
 // Each has its verdict before the next heartbeat, or is covered by that heartbeat.
-func findOldestUnresolvedLSN(ctx context.Context, log *changelog.Log, position pg.LSN) (pg.LSN, error) {
+func FindOldestUnresolvedLSN(ctx context.Context, log *changelog.Log, position pg.LSN) (pg.LSN, error) {
 	oldestLSN := position
 	// A heartbeat may end at position itself.
 	err := scanHeaders(ctx, log, max(position-1, log.GetFloor()), ^pg.LSN(0), func(header *entry.Header) bool {

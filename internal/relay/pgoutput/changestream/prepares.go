@@ -23,7 +23,7 @@ const (
 
 // prepareTracker holds what a stream knows about the Prepare entries that it has read, until their verdicts.
 type prepareTracker struct {
-	// sent has the header of each entry that the client has received.
+	// sent has the header of each entry as the client has received it, or nil if the client has excluded its origin.
 	sent map[pg.LSN]*entry.Header
 	// buffers has the contents of the entries that are sent at their verdicts, without Table messages.
 	buffers      map[pg.LSN][]byte
@@ -82,7 +82,7 @@ func (s *stream) sendVerdict(ctx context.Context) (err error) {
 		return err
 	}
 	s.progress.Anchor = s.header.GetAnchor()
-	return s.encoder.AppendVerdict(&s.header, prepare)
+	return s.encoder.AppendVerdict(s.transaction.getSentHeader(), prepare)
 }
 
 // sendDeferred sends the rows of a prepared transaction as an ordinary transaction, under the publications at its commit.
@@ -105,16 +105,16 @@ func (s *stream) sendDeferred(ctx context.Context) (err error) {
 // findSentPrepare returns the header of a Prepare entry below the start, or nil if the client had to skip that entry.
 // It repeats what the earlier stream did, and discards the messages.
 func (s *stream) findSentPrepare(ctx context.Context, prepareLSN pg.LSN) (*entry.Header, error) {
-	w := &transactionWriter{projector: publication.NewProjector(s.Publications), output: newOutput(discardingClient{}, s.Options), toastValues: s.ToastValues}
+	w := newTransactionWriter(&s.Options, newOutput(discardingClient{}, s.Options))
 	defer w.reservation.Release()
 	err := w.rereadPrepare(ctx, s.Log, prepareLSN, func(header *entry.Header, state *schema.State) { w.startTransaction(header, state, state) })
 	switch {
 	case failure.HasCode(err, failure.CodeMissingValue): // the value may have been available to the earlier stream
-		return w.header, nil
-	case errors.As(err, new(*failure.Error)): // the client has skipped the entry
+		return w.getSentHeader(), nil
+	case errors.As(err, new(*failure.Error)) || err == nil && w.isOmitted(): // the client has skipped or excluded the entry
 		return nil, nil
 	default:
-		return w.header, err
+		return w.getSentHeader(), err
 	}
 }
 

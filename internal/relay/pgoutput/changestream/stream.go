@@ -30,10 +30,13 @@ type Options struct {
 	Log          *changelog.Log
 	ToastValues  *toast.Values
 	Publications []string // in the server encoding
-	Format       message.Format
-	StartLSN     pg.LSN
-	TwoPhaseLSN  pg.LSN        // 0 without two-phase commit
-	Timeline     pg.TimelineID // the latest that the client is known to follow
+	// MessagePrefixes is config.Consumer.MessagePrefixes in the server encoding, or empty unless the client has requested messages.
+	MessagePrefixes []string
+	OmitsOrigins    bool // the option origin is none
+	Format          message.Format
+	StartLSN        pg.LSN
+	TwoPhaseLSN     pg.LSN        // 0 without two-phase commit
+	Timeline        pg.TimelineID // the latest that the client is known to follow
 	// SpoolDirectory holds the message of a large row while the client receives it.
 	SpoolDirectory string
 }
@@ -85,7 +88,7 @@ func Run(ctx context.Context, options Options, client Client) error {
 	defer reader.Close()
 	s := &stream{Options: options, output: newOutput(client, options), prepares: newPrepareTracker()}
 	defer s.reservation.Release()
-	s.transaction = &transactionWriter{projector: publication.NewProjector(options.Publications), output: s.output, toastValues: options.ToastValues}
+	s.transaction = newTransactionWriter(&s.Options, s.output)
 	if err = s.setState(publication.ViewDetached(reader.GetState())); err == nil {
 		err = s.readMessages(ctx, reader, func(message entry.Message) error { return s.processMessage(ctx, message) })
 	}
@@ -106,7 +109,7 @@ func (s *stream) setState(state *schema.State) error {
 	return nil
 }
 
-func (s *stream) processMessage(ctx context.Context, message entry.Message) error {
+func (s *stream) processMessage(ctx context.Context, message entry.Message) (err error) {
 	switch kind := message.GetKind(); {
 	case kind == entry.MessageTable:
 		return s.transaction.projector.DefineTable(message)
@@ -120,8 +123,10 @@ func (s *stream) processMessage(ctx context.Context, message entry.Message) erro
 		return s.transaction.writeMessage(ctx, message)
 	case s.header.Kind == entry.Prepare:
 		s.prepares.bufferMessage(message)
+	case kind == entry.MessageOrigin:
+		s.transaction.origin, err = entry.ParseOrigin(message)
 	}
-	return nil
+	return err
 }
 
 func (s *stream) beginEntry(message entry.Message) error {
@@ -193,8 +198,10 @@ func (s *stream) endEntry(ctx context.Context) (err error) {
 	case header.LSN < s.StartLSN:
 	case header.Kind == entry.Commit:
 		err = s.transaction.finishTransaction()
+	case header.Kind == entry.Prepare && s.isSending && s.transaction.isOmitted():
+		s.prepares.sent[header.LSN] = nil
 	case header.Kind == entry.Prepare && s.isSending:
-		s.prepares.sent[header.LSN] = new(*header)
+		s.prepares.sent[header.LSN] = new(*s.transaction.getSentHeader())
 		err = s.transaction.finishTransaction()
 	case header.Kind == entry.Prepare:
 		s.prepares.finishBuffer(header.LSN)

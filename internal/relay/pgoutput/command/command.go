@@ -56,10 +56,28 @@ type StartReplication struct {
 	Slot                 string
 	LSN                  pg.LSN
 	Publications         []string // in the client's encoding
+	IncludesMessages     bool
+	OmitsOrigins         bool // the option origin is none
 	IsBinary, IsTwoPhase bool
 }
 
 var slotNamePattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
+
+// CheckSlotName returns an error with a SQLSTATE unless PostgreSQL accepts the name.
+func CheckSlotName(name string) error {
+	if !slotNamePattern.MatchString(name) {
+		return wire.NewError(wire.CodeInvalidName, "replication slot name %.100q is invalid: expected 1 to 63 lower-case letters, digits and underscores", name)
+	}
+	return nil
+}
+
+// CheckPlugin returns an error with a SQLSTATE unless name is Plugin.
+func CheckPlugin(name string) error {
+	if name != Plugin {
+		return wire.NewError(sqlconn.CodeFeatureNotSupported, "output plugin %.63q is not supported: a pgfanout relay serves only %s", name, Plugin)
+	}
+	return nil
+}
 
 // Parse returns the command of a Query message, or an error with a SQLSTATE.
 func Parse(query string) (parsed Command, err error) {
@@ -93,9 +111,7 @@ func (s *scanner) refusePhysical(subject string) {
 
 func (s *scanner) readSlotName() string {
 	name := s.readName()
-	if !slotNamePattern.MatchString(name) {
-		s.recordError(wire.CodeInvalidName, "replication slot name %.100q is invalid: expected 1 to 63 lower-case letters, digits and underscores", name)
-	}
+	s.recordCause(CheckSlotName(name))
 	return name
 }
 
@@ -105,9 +121,7 @@ func (s *scanner) readCreateSlot() CreateSlot {
 		s.refusePhysical("a physical slot")
 	}
 	s.requireToken("LOGICAL")
-	if plugin := s.readName(); plugin != Plugin {
-		s.recordError(sqlconn.CodeFeatureNotSupported, "output plugin %.63q is not supported: a pgfanout relay serves only %s", plugin, Plugin)
-	}
+	s.recordCause(CheckPlugin(s.readName()))
 	options := s.readOptions()
 	options.readLegacyOptions()
 	create.Snapshot = SnapshotAction(options.takeChoice("snapshot", string(SnapshotExport), string(SnapshotUse), string(SnapshotNothing)))

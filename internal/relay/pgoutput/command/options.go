@@ -126,12 +126,8 @@ func (o optionSet) takePluginOptions(start *StartReplication) {
 	streaming := o.takeChoice("streaming", slices.Concat(falseValues, trueValues, []string{"parallel"})...)
 	requireVersion(streaming == "parallel", "streaming = parallel", parallelVersion)
 	requireVersion(slices.Contains(trueValues, streaming), "streaming", streamingVersion)
-	if o.takeBoolean("messages") {
-		o.recordError(sqlconn.CodeFeatureNotSupported, "messages = true is not supported: the change log of a pgfanout relay has no logical messages")
-	}
-	if o.takeChoice("origin", "any", "none") == "none" {
-		o.recordError(sqlconn.CodeFeatureNotSupported, "origin = none is not supported: the change log of a pgfanout relay has no replication origins")
-	}
+	start.IncludesMessages = o.takeBoolean("messages")
+	start.OmitsOrigins = o.takeChoice("origin", "any", "none") == "none"
 	o.requireEmpty()
 }
 

@@ -58,8 +58,13 @@ func (s *scanner) readToken() string {
 
 // recordError keeps the first error.
 func (s *scanner) recordError(code, format string, arguments ...any) {
-	if s.err == nil {
-		*s = scanner{err: wire.NewError(code, format, arguments...)}
+	s.recordCause(wire.NewError(code, format, arguments...))
+}
+
+// recordCause is recordError for an error that may be nil.
+func (s *scanner) recordCause(err error) {
+	if s.err == nil && err != nil {
+		*s = scanner{err: err}
 	}
 }
 

@@ -1,11 +1,14 @@
 // Package message encodes the messages of pgoutput, each inside XLogData and CopyData, and parses a client's feedback.
 // It has no I/O.
 //
-// Clients acknowledge the WAL start of a message, so that field must not confirm more than the client has received:
+// Clients acknowledge the WAL start of a message, so that field must not confirm more than the client has received. As in PostgreSQL, it is:
 //
 //	Commit, Prepare, Commit Prepared, Rollback Prepared   the end of the record
-//	Begin, Begin Prepare, rows, Truncate                  the start of the COMMIT or PREPARE record, minus 1
-//	Relation, Type                                        0
+//	Message                                               the end of the record
+//	rows, Truncate                                        the start of the record
+//	Begin, and its Origin                                 that of the next row, Truncate or Message
+//	Begin Prepare, and its Origin                         the start of the transaction's first record
+//	Relation, Type, and a Begin that has an origin        0
 package message
 
 import (
@@ -34,7 +37,6 @@ type Encoder struct {
 
 	format   Format
 	sendTime pg.Timestamp
-	rowLSN   pg.LSN // the WAL start of the rows of the open transaction
 	// sentRelations has the last Relation message of each table.
 	sentRelations map[pg.OID]relationVersion
 	frameStart    int
@@ -92,15 +94,28 @@ func (e *Encoder) finishFrame() error {
 	return nil
 }
 
-// AppendBegin appends the Begin Prepare message of a Prepare entry, or the Begin message of any other.
-func (e *Encoder) AppendBegin(header *entry.Header) error {
-	e.rowLSN = header.LSN - 1
+// AppendBegin appends the Begin Prepare message of a Prepare entry, or the Begin message of any other, and then the
+// Origin message of a named origin.
+func (e *Encoder) AppendBegin(header *entry.Header, walStart pg.LSN, origin *entry.ReplicationOrigin) error {
+	if origin.ID == 0 {
+		return e.appendBegin(header, walStart)
+	}
+	if err := e.appendBegin(header, 0); err != nil || origin.Name == "" {
+		return err
+	}
+	e.startFrame('O', walStart)
+	e.appendLSN(origin.LSN)
+	e.appendString(origin.Name)
+	return e.finishFrame()
+}
+
+func (e *Encoder) appendBegin(header *entry.Header, walStart pg.LSN) error {
 	if header.Kind == entry.Prepare {
-		e.startFrame('b', e.rowLSN)
+		e.startFrame('b', walStart)
 		e.appendRecord(header)
 		return e.finishTwoPhaseFrame(header)
 	}
-	e.startFrame('B', e.rowLSN)
+	e.startFrame('B', walStart)
 	e.appendLSN(header.LSN)
 	e.appendTime(header.Time)
 	e.appendUint32(uint32(header.XID))
@@ -152,16 +167,29 @@ func (e *Encoder) finishTwoPhaseFrame(prepare *entry.Header) error {
 	return e.finishFrame()
 }
 
-// AppendTruncate appends a Truncate message. DescribeTable must have received each of tables.
-func (e *Encoder) AppendTruncate(tables []*schema.Table, restartsIdentity bool) error {
-	const restartIdentityFlag = 2
-	e.startFrame('T', e.rowLSN)
-	e.appendUint32(uint32(len(tables)))
-	if restartsIdentity {
-		e.appendByte(restartIdentityFlag)
-	} else {
-		e.appendByte(0)
+// AppendLogicalMessage appends a Message message, whose record ends at endLSN.
+func (e *Encoder) AppendLogicalMessage(endLSN pg.LSN, logical entry.LogicalMessage, isTransactional bool) error {
+	e.startFrame('M', endLSN)
+	e.appendByte(encodeBoolean(isTransactional))
+	e.appendLSN(endLSN)
+	e.appendString(string(logical.Prefix))
+	e.appendUint32(uint32(len(logical.Content)))
+	e.Output = append(e.Output, logical.Content...)
+	return e.finishFrame()
+}
+
+func encodeBoolean(value bool) byte {
+	if value {
+		return 1
 	}
+	return 0
+}
+
+// AppendTruncate appends a Truncate message. DescribeTable must have received each of tables.
+func (e *Encoder) AppendTruncate(lsn pg.LSN, tables []*schema.Table, isCascading, restartsIdentity bool) error {
+	e.startFrame('T', lsn)
+	e.appendUint32(uint32(len(tables)))
+	e.appendByte(encodeBoolean(isCascading) | encodeBoolean(restartsIdentity)<<1)
 	for _, table := range tables {
 		e.appendUint32(uint32(table.OID))
 	}

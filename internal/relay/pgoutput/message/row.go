@@ -47,11 +47,7 @@ func (e *Encoder) DescribeTable(table *schema.Table, replicaIdentity byte) error
 	e.appendObject(table.OID, table.Name)
 	e.Output = bigEndian.AppendUint16(append(e.Output, replicaIdentity), uint16(len(table.Columns)))
 	for _, column := range table.Columns {
-		if column.IsKey {
-			e.appendByte(1)
-		} else {
-			e.appendByte(0)
-		}
+		e.appendByte(encodeBoolean(column.IsKey))
 		e.appendString(column.Name)
 		e.appendUint32(uint32(column.Type.OID))
 		e.appendUint32(uint32(column.TypeModifier))
@@ -69,13 +65,13 @@ func (e *Encoder) appendObject(oid pg.OID, name schema.TableName) {
 }
 
 // AppendRow converts an Insert, Update or Delete message whose descriptor is table, which DescribeTable has received.
-func (e *Encoder) AppendRow(table *schema.Table, change entry.Message) error {
+func (e *Encoder) AppendRow(lsn pg.LSN, table *schema.Table, change entry.Message) error {
 	row, err := entry.ParseRow(change)
 	if err != nil {
 		return err
 	}
 	kind := change.GetKind()
-	e.startFrame(byte(kind), e.rowLSN) // both formats use the letters I, U and D
+	e.startFrame(byte(kind), lsn) // both formats use the letters I, U and D
 	e.appendUint32(uint32(table.OID))
 	switch hasOld := len(row.Old) > 0 || kind == entry.MessageDelete; {
 	case hasOld && table.Identity == schema.IdentityFull:

@@ -10,8 +10,11 @@ import (
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/pgoutput/changestream"
+	"pgfanout/internal/relay/pgoutput/wire"
+	"pgfanout/internal/relay/prepares"
 )
 
 // Stream records the progress of one stream. Its methods, other than EnterTimeline, are safe for concurrent use.
@@ -43,12 +46,7 @@ func (l *Lease) StartStream(ctx context.Context, request StartRequest) (*Stream,
 	}
 	s := &Stream{lease: l}
 	err := l.updateRow(ctx, func(current slot.Slot) (slot.Slot, error) {
-		// The row may come from a successor of the log's primary, whose timeline the history lacks.
-		history := m.relay.GetHistory()
-		log, err := m.relay.GetCurrentLog()
-		if err == nil && (log != request.Log || history.GetTimeline() != m.relay.GetHistory().GetTimeline()) {
-			err = changelog.ErrClosed
-		}
+		history, err := m.getHistory(request.Log)
 		if err = cmp.Or(err, l.checkHolder(current)); err != nil {
 			return current, err
 		}
@@ -57,7 +55,7 @@ func (l *Lease) StartStream(ctx context.Context, request StartRequest) (*Stream,
 		state := &current.Consumer
 		// Some clients request one byte more than a position that they have received, and records are aligned.
 		const alignmentMask = 7
-		if !history.Contains(pg.Position{Timeline: state.Timeline, LSN: s.StartLSN &^ alignmentMask}) || request.LSN&^alignmentMask > log.GetEnd().LSN {
+		if !history.Contains(pg.Position{Timeline: state.Timeline, LSN: s.StartLSN &^ alignmentMask}) || request.LSN&^alignmentMask > request.Log.GetEnd().LSN {
 			return current.MarkLost(fmt.Sprintf("the client requested LSN %s of timeline %d, which is not part of the publisher's history", s.StartLSN, state.Timeline), s.StartLSN), nil
 		}
 		state.Timeline = history.GetTimeline()
@@ -86,6 +84,42 @@ func (l *Lease) StartStream(ctx context.Context, request StartRequest) (*Stream,
 	m.streams[l.name] = s.record
 	m.store.RecordReport(s.record.report)
 	return s, nil
+}
+
+// getHistory returns the timelines of log, if that is current. Call it after reading a slot's row, which may come from a successor of the log's primary.
+func (m *Manager) getHistory(log *changelog.Log) (publisher.History, error) {
+	history := m.relay.GetHistory()
+	current, err := m.relay.GetCurrentLog()
+	if err == nil && (current != log || history.GetTimeline() != m.relay.GetHistory().GetTimeline()) {
+		err = changelog.ErrClosed
+	}
+	return history, err
+}
+
+// Advance durably confirms lsn, which log has reached. It refuses a position beyond the slot's timeline, because that may be an erased one.
+func (l *Lease) Advance(ctx context.Context, log *changelog.Log, lsn pg.LSN) (err error) {
+	var restartLSN pg.LSN
+	if err = l.manager.checkSentAnchor(ctx, l.name, log); err == nil && lsn > log.GetFloor() {
+		restartLSN, err = prepares.FindOldestUnresolvedLSN(ctx, log, lsn)
+	}
+	if err != nil {
+		return err
+	}
+	return l.updateRow(ctx, func(current slot.Slot) (slot.Slot, error) {
+		history, err := l.manager.getHistory(log)
+		if err = cmp.Or(err, l.checkHolder(current)); err != nil {
+			return current, err
+		}
+		switch current = l.addProgress(current); {
+		case lsn < current.ConfirmedLSN:
+			return current, wire.NewError(wire.CodeNotInRequiredState, "cannot advance replication slot to %s, minimum is %s", lsn, current.ConfirmedLSN)
+		case !history.Contains(pg.Position{Timeline: current.Consumer.Timeline, LSN: lsn}):
+			err := wire.NewError(wire.CodeNotInRequiredState, "cannot advance replication slot to %s, which is beyond the end of the slot's timeline %d", lsn, current.Consumer.Timeline)
+			err.Hint = "If that LSN is from after the failover, first start a stream of the slot at 0/0. Otherwise the failover has erased it, so drop the slot."
+			return current, err
+		}
+		return current.Advance(current.Generation, restartLSN, pg.Position{LSN: lsn})
+	})
 }
 
 // addProgress returns the slot with the positions that the lease's latest stream has confirmed.

@@ -20,13 +20,20 @@ const (
 	maxDecodedSize = 1 << 20
 )
 
-// Proxy copies bytes in both directions until either side ends. The caller then closes the client's connection.
+// Proxy copies messages in both directions until either side ends. The caller then closes the client's connection.
 func (s *Session) Proxy(input io.Reader, output io.Writer) {
 	go func() {
 		_, _ = io.Copy(s.conn.Conn(), input) // the other direction ends as well
 		s.Interrupt()
 	}()
-	_, _ = s.input.WriteTo(output)
+	buffered := bufio.NewWriterSize(output, bufferSize)
+	for err := error(nil); err == nil; {
+		var message pgproto3.BackendMessage
+		if message, err = s.receiveMessage(buffered, false); message != nil {
+			err = writeMessage(buffered, message)
+		}
+	}
+	_ = buffered.Flush() // the server's fatal error
 }
 
 // tableListPattern matches the query by which a built-in subscriber lists the tables of its publications.
@@ -57,14 +64,9 @@ func (s *Session) QueryValue(query string) (value string, err error) {
 
 // runQuery returns the server's last error as refusal. isOmitted, unless nil, receives each row that has a value.
 func (s *Session) runQuery(query string, output *bufio.Writer, isOmitted func(*pgproto3.DataRow) bool) (refusal, err error) {
-	for err = s.sendMessage(&pgproto3.Query{String: query}); err == nil; {
-		if s.input.Buffered() < headerSize {
-			err = output.Flush()
-		}
+	for err = writeMessage(s.conn.Conn(), &pgproto3.Query{String: query}); err == nil; {
 		var message pgproto3.BackendMessage
-		if err == nil {
-			message, err = s.passMessage(output, isOmitted != nil)
-		}
+		message, err = s.receiveMessage(output, isOmitted != nil)
 		switch message := message.(type) {
 		case nil:
 			continue
@@ -72,7 +74,7 @@ func (s *Session) runQuery(query string, output *bufio.Writer, isOmitted func(*p
 			s.TransactionStatus = message.TxStatus
 			return refusal, nil
 		case *pgproto3.CopyInResponse:
-			err = s.sendMessage(&pgproto3.CopyFail{Message: "a pgfanout relay does not support COPY FROM STDIN on a replication connection"})
+			err = writeMessage(s.conn.Conn(), &pgproto3.CopyFail{Message: "a pgfanout relay does not support COPY FROM STDIN on a replication connection"})
 			continue
 		case *pgproto3.ParameterStatus:
 			s.Parameters[message.Name] = message.Value
@@ -83,10 +85,7 @@ func (s *Session) runQuery(query string, output *bufio.Writer, isOmitted func(*p
 				continue
 			}
 		}
-		var encoded []byte
-		if encoded, err = message.Encode(nil); err == nil {
-			_, err = output.Write(encoded)
-		}
+		err = writeMessage(output, message)
 	}
 	_ = output.Flush() // the server's fatal error
 	return refusal, fmt.Errorf("%w: %w", ErrDisconnected, err)
@@ -95,16 +94,21 @@ func (s *Session) runQuery(query string, output *bufio.Writer, isOmitted func(*p
 // ErrDisconnected ends a session. The client may have received a part of a message.
 var ErrDisconnected = errors.New("the connection to the publisher or to the client has ended")
 
-func (s *Session) sendMessage(message pgproto3.FrontendMessage) error {
+func writeMessage(output io.Writer, message pgproto3.Message) error {
 	encoded, err := message.Encode(nil)
 	if err == nil {
-		_, err = s.conn.Conn().Write(encoded)
+		_, err = output.Write(encoded)
 	}
 	return err
 }
 
-// passMessage returns the next message if runQuery examines its type. It copies any other to output, and returns nil.
-func (s *Session) passMessage(output *bufio.Writer, decodesRows bool) (message pgproto3.BackendMessage, err error) {
+// receiveMessage returns the next message if the session examines its type. It copies any other to output, and returns nil.
+func (s *Session) receiveMessage(output *bufio.Writer, decodesRows bool) (message pgproto3.BackendMessage, err error) {
+	if s.input.Buffered() < headerSize {
+		if err := output.Flush(); err != nil {
+			return nil, err
+		}
+	}
 	header, err := s.input.Peek(headerSize)
 	if err != nil {
 		return nil, err
@@ -122,6 +126,8 @@ func (s *Session) passMessage(output *bufio.Writer, decodesRows bool) (message p
 		message = &pgproto3.ParameterStatus{}
 	case kind == 'E':
 		message = &pgproto3.ErrorResponse{}
+	case kind == 'N':
+		message = &pgproto3.NoticeResponse{}
 	case kind == 'D' && decodesRows:
 		message = &pgproto3.DataRow{}
 	}
@@ -135,7 +141,7 @@ func (s *Session) passMessage(output *bufio.Writer, decodesRows bool) (message p
 	if err != nil {
 		return nil, err
 	}
-	return message, nil
+	return s.interceptMessage(message), nil
 }
 
 func (s *Session) copyBytes(output io.Writer, size int) error {

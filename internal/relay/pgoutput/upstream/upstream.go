@@ -76,10 +76,10 @@ func (t Target) checkIdentity(ctx context.Context, conn *pgconn.PgConn) (databas
 	return string(result.Rows[0][2]), nil
 }
 
-// ConnectForSnapshot opens a connection with pgfanout's own settings, on which the client runs nothing.
-func (t Target) ConnectForSnapshot(ctx context.Context) (*pgx.Conn, error) {
+// ConnectInternally opens a connection with pgfanout's own settings, on which the client runs nothing.
+func (t Target) ConnectInternally(ctx context.Context, applicationName string) (*pgx.Conn, error) {
 	conn, _, err := t.connect(ctx, func(host *pgx.ConnConfig) {
-		sqlconn.Configure(&host.Config, sqlconn.Settings{"application_name": "pgfanout snapshot"})
+		sqlconn.Configure(&host.Config, sqlconn.Settings{"application_name": applicationName})
 	})
 	return conn, err
 }
@@ -94,6 +94,9 @@ type Session struct {
 
 	conn  *pgconn.PgConn // not used for messages
 	input *bufio.Reader
+
+	answerCall func(publisher.SlotCall) // nil before HandleSlotCalls
+	slotCall   slotCallState
 }
 
 // Connect opens a session with the client's startup settings. The settings of the DSN take precedence.
@@ -133,6 +136,7 @@ func (s *Session) Interrupt() { _ = s.conn.Conn().Close() }
 
 // Close ends an idle session.
 func (s *Session) Close() {
+	s.finishSlotCall()
 	socket := s.conn.Conn()
 	_ = socket.SetDeadline(time.Now().Add(time.Second))
 	_, _ = socket.Write([]byte{'X', 0, 0, 0, 4}) // Terminate keeps the server from logging an error
