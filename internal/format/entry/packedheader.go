@@ -10,7 +10,7 @@ import (
 // differences from the preceding header of its buffer, or from 0, and these take 5 bytes less for each entry after compression.
 //
 //	kind u8 | timeline u32 | EndLSN - LSN u32 | XID | LSN / 8 | time | zeros, up to 29 bytes [| PrepareLSN u64 | GID]
-const messagePackedBegin MessageKind = 'b'
+const messagePackedBegin MessageKind = 'd'
 
 // The offsets of fields in the body of a Begin message, and of the varints in a packed one.
 const (
