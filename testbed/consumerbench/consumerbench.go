@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -103,15 +105,16 @@ func (r *runner) measureSnapshotsAndBacklog(ctx context.Context) error {
 			}
 		}
 	}
+	startLSN, markErr := r.top.MarkPosition(ctx)
 	generator, err := r.startLoad(ctx)
-	if err != nil {
+	if err = errors.Join(markErr, err); err != nil {
 		return err
 	}
 	durations, rowCounts, snapshotErr := r.takeSnapshots(ctx, generator.Done())
 	counts, err := generator.Wait()
 	endLSN, markErr := r.top.MarkPosition(ctx)
 	if err = errors.Join(snapshotErr, err, markErr, r.top.WaitUntilDecoded(ctx)); err == nil {
-		err = r.checkSnapshots(ctx, rowCounts, endLSN)
+		err = errors.Join(r.printLogShare(endLSN-startLSN), r.checkSnapshots(ctx, rowCounts, endLSN))
 	}
 	if err != nil {
 		return err
@@ -135,6 +138,21 @@ func (r *runner) measureSnapshotsAndBacklog(ctx context.Context) error {
 		fmt.Fprintf(r.Output, "backlog in %s: relay %.0f txn/s, walsender %.0f txn/s, ratio %.1f\n", format, rates[0], rates[1], rates[0]/rates[1])
 	}
 	return nil
+}
+
+// printLogShare requires that slots retain the whole change log, which has the annotations for consumers.
+func (r *runner) printLogShare(walSize pg.LSN) error {
+	paths, err := filepath.Glob(filepath.Join(r.top.Relays[0].DataDirectory, "log", "*.segment"))
+	var logSize int64
+	for _, path := range paths {
+		file, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		logSize += file.Size()
+	}
+	fmt.Fprintf(r.Output, "change log: %.2f%% of the WAL\n", 100*float64(logSize)/float64(walSize))
+	return err
 }
 
 // takeSnapshots creates slots until done is closed. It keeps the first few, and returns their snapshots' row counts by slot name.

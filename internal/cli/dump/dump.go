@@ -61,7 +61,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options, output io.Wri
 		if p.Header.LSN > lastLSN {
 			break
 		}
-		if p.IsInEntry() && p.Header.LSN >= log.startLSN && p.Header.Kind != entry.Heartbeat {
+		if p.IsInEntry() && p.Header.LSN >= log.startLSN && p.Header.Kind != entry.Heartbeat && !p.Header.IsNontransactional() {
 			if message.GetKind() == entry.MessageBegin {
 				entryCount++
 			}

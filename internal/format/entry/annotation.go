@@ -116,6 +116,9 @@ type LogicalMessage struct {
 	OmittedSize int
 }
 
+// IsNontransactional reports whether the entry is that of a nontransactional LogicalMessage.
+func (h *Header) IsNontransactional() bool { return h.Kind == Commit && h.XID == 0 }
+
 // AppendLogical appends a Logical message.
 func AppendLogical(dst []byte, logical LogicalMessage) []byte {
 	message := codec.AppendBytes(codec.AppendBytes(StartMessage(dst, MessageLogical), logical.Prefix), logical.Content)

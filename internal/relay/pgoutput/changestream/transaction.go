@@ -125,7 +125,7 @@ func (w *transactionWriter) writeLogicalMessage(message entry.Message) error {
 	if logical.OmittedSize > 0 {
 		return failure.New(failure.CodeRowTooLarge, "the logical message with prefix %.63q has %d bytes, expected at most %d", logical.Prefix, logical.OmittedSize, wal.MaxMessageSize)
 	}
-	isTransactional, isFirst := w.header.XID != 0, !w.isBegun
+	isTransactional, isFirst := !w.header.IsNontransactional(), !w.isBegun
 	if isTransactional {
 		if err := w.sendBegin(); err != nil {
 			return err
