@@ -39,6 +39,8 @@ type generatedCopy struct {
 	rowCounts []int64 // of each table
 	// hasSecondaryIndexes adds an index on random text, and one on two columns, to the primary key.
 	hasSecondaryIndexes bool
+	// hasDependents gives each table an indexed foreign key to a table of devices, a view and a trigger.
+	hasDependents bool
 }
 
 var (
@@ -47,15 +49,35 @@ var (
 		title: "Initial copy, uneven tables with three indexes each", hasSecondaryIndexes: true,
 		rowCounts: []int64{6_000_000, 2_000_000, 1_000_000, 500_000, 250_000, 100_000, 10_000, 1_000},
 	}
+	relatedCopy = generatedCopy{
+		title: "Initial copy, tables with foreign keys, views and triggers", hasDependents: true, rowCounts: []int64{14_000_000, 4_000_000, 2_000_000},
+	}
 )
+
+// deviceCount is the number of values of the column device.
+const deviceCount = 100_001
+
+// dependentsSQL takes the index of a table.
+const dependentsSQL = `ALTER TABLE reading_%d ADD FOREIGN KEY (device) REFERENCES device; CREATE INDEX ON reading_%[1]d (device);
+	CREATE VIEW named_reading_%[1]d AS SELECT r.*, name FROM reading_%[1]d r JOIN device d ON d.id = r.device;
+	CREATE TRIGGER skip_equal BEFORE UPDATE ON reading_%[1]d FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();`
 
 func (c generatedCopy) run(ctx context.Context, r *runner) error {
 	tables := &workload.Workload{Name: "copy", Subscriptions: []workload.Subscription{{Name: "copy", Publications: []string{"everything"}}}}
 	tables.Publications = "CREATE PUBLICATION everything;"
+	var totalRowCount int64
+	if c.hasDependents {
+		totalRowCount = deviceCount
+		tables.Schema = "CREATE TABLE device (id int PRIMARY KEY, name text);"
+		tables.Publications += fmt.Sprintf("ALTER PUBLICATION everything ADD TABLE device; INSERT INTO device SELECT g, md5(g::text) FROM generate_series(0, %d) g;", deviceCount-1)
+	}
 	for index := range c.rowCounts {
 		tables.Schema += fmt.Sprintf("CREATE TABLE reading_%d (id bigint PRIMARY KEY, device int NOT NULL, taken_at timestamptz, value numeric(12, 2), note text);", index)
 		if c.hasSecondaryIndexes {
 			tables.Schema += fmt.Sprintf("CREATE INDEX ON reading_%d (note); CREATE INDEX ON reading_%[1]d (device, taken_at);", index)
+		}
+		if c.hasDependents {
+			tables.Schema += fmt.Sprintf(dependentsSQL, index)
 		}
 		tables.Publications += fmt.Sprintf("ALTER PUBLICATION everything ADD TABLE reading_%d;", index)
 	}
@@ -63,12 +85,12 @@ func (c generatedCopy) run(ctx context.Context, r *runner) error {
 	if err != nil {
 		return err
 	}
-	var totalRowCount int64
 	var inserts errgroup.Group
 	for index, rowCount := range c.rowCounts {
 		totalRowCount += r.scaleCount(rowCount)
 		inserts.Go(func() error {
-			return d.Publisher.Exec(ctx, fmt.Sprintf(`INSERT INTO reading_%d SELECT g, 100000 * random() ^ 3, now() + g * interval '1 ms',
+			// The role replica omits the checks of the foreign keys, which all rows satisfy.
+			return d.Publisher.Exec(ctx, fmt.Sprintf(`SET session_replication_role = replica; INSERT INTO reading_%d SELECT g, 100000 * random() ^ 3, now() + g * interval '1 ms',
 				1000 * random(), md5(g::text) FROM (SELECT generate_series(1, %d)) series(g)`, index, r.scaleCount(rowCount)))
 		})
 	}

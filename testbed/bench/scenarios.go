@@ -124,6 +124,7 @@ var fixedScenarios = []scenario{
 	{"copy", extendedGroup, "Initial copy", runCopy},
 	{"copy-large", extendedGroup, largeTableCopy.title, largeTableCopy.run},
 	{"copy-uneven", extendedGroup, unevenCopy.title, unevenCopy.run},
+	{"copy-related", extendedGroup, relatedCopy.title, relatedCopy.run},
 	{"slots-14", extendedGroup, "Relay and publisher cost of 14 slots", newSlotScenario(14)},
 	{"slots-100", extendedGroup, "Relay and publisher cost of 100 slots", newSlotScenario(100)},
 	{"sweep", extendedGroup, "Lag against load, with a plot", runSweep},

@@ -115,6 +115,7 @@ func (r *copyRound) runCase(ctx context.Context, index int) {
 	for range besideStepCount {
 		r.copyBesideStream(ctx)
 	}
+	r.copyWithSwap(ctx)
 }
 
 // createTables can give the subscriber a narrower key than the publisher's, which the rows of several regions may violate.

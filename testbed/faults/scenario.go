@@ -16,6 +16,7 @@ var scenarioInjections = []injection{
 	{"conflict", 6, func(a *actor) error { return a.injectStop(a.random.IntN(len(a.Subscribers)), choose(a, conflictKinds)) }},
 	{"resync", 4, func(a *actor) error { return a.requireNoHarm(a.resyncSubscriber) }},
 	{"copy-table", 8, func(a *actor) error { return a.requireNoHarm(a.copyTable) }},
+	{"add-swapped-subscription", 2, (*actor).addSwappedSubscription},
 	{"correct-publications", 2, (*actor).correctPublications},
 	{"exceed-narrow-key", 2, (*actor).exceedNarrowKey},
 	{"widen-slice", 3, (*actor).widenSlice},

@@ -259,7 +259,12 @@ func (l *loader) fillTables(ctx context.Context, tables []*stagedTable, snapshot
 		}
 		return err
 	})
+	wakeCtx, stopWaking := context.WithCancel(ctx)
+	var waker errgroup.Group
+	waker.Go(func() error { return wakeWALWriter(wakeCtx, ctx, l.Conn) })
 	err := builds.Wait()
+	stopWaking()
+	err = cmp.Or(err, waker.Wait())
 	for index := 0; err == nil && index < len(tables); index++ {
 		switch table := tables[index]; {
 		case refusals[index] == nil:

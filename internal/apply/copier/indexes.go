@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -23,17 +24,23 @@ const (
 	processMemory    = 32
 )
 
+// analysisTransferSize is the number of bytes whose transfer outlasts an ANALYZE.
+const analysisTransferSize = 128 << 20
+
 // indexer builds the indexes of staging tables. It is safe for concurrent use.
 type indexer struct {
 	workers *workerPool
 	memory  *semaphore.Weighted
 	// totalSize is the sum, over all indexes to build, of the size of their tables.
 	totalSize int64
+	// unreadSize is the size of the tables whose transfer has not ended.
+	unreadSize atomic.Int64
 }
 
 func newIndexer(workers *workerPool, tables []*stagedTable) *indexer {
 	i := &indexer{workers: workers, memory: semaphore.NewWeighted(totalBuildMemory), totalSize: 1}
 	for _, table := range tables {
+		i.unreadSize.Add(table.getSize())
 		i.totalSize += table.getSize() * int64(len(table.indexStatements))
 	}
 	return i
@@ -56,7 +63,7 @@ func (i *indexer) buildIndex(ctx context.Context, table *stagedTable, sql string
 // listMissingIndexes returns the statements that give the staging table the indexes that swap_table expects.
 func (t *stagedTable) listMissingIndexes(ctx context.Context, conn *pgx.Conn) ([]string, error) {
 	rows, _ := conn.Query(ctx, `SELECT format('%s %I ON pgfanout.%I %s', create_command, name, $2::text, definition)
-		FROM pgfanout.list_rebuildable_indexes($1), concat($2::text, '_', index_oid) name WHERE to_regclass('pgfanout.' || name) IS NULL`,
+		FROM pgfanout.list_rebuildable_indexes($1, true), concat($2::text, '_', index_oid) name WHERE to_regclass('pgfanout.' || name) IS NULL`,
 		t.destination.OID, t.staging.Name)
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
@@ -100,13 +107,15 @@ func getAnalyzeSQL(name schema.TableName) string {
 	return "SELECT pgfanout.analyze_table(" + getRegclassSQL(name) + ")"
 }
 
-// finishTable builds a loaded table's indexes concurrently with each other, and collects its statistics.
+// finishTable builds a loaded table's indexes concurrently with each other, and collects its statistics. ANALYZE cannot run
+// beside a build, and so would delay a swap near the end of the transfers. store.ID.AnalyzeSwappedTables then follows the commit instead.
 func (i *indexer) finishTable(ctx context.Context, table *stagedTable) error {
+	i.unreadSize.Add(-table.getSize())
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, sql := range table.indexStatements {
 		group.Go(func() error { return i.buildIndex(groupCtx, table, sql) })
 	}
-	if err := group.Wait(); err != nil || !table.needsStatistics {
+	if err := group.Wait(); err != nil || !table.needsStatistics || table.isReplacement && i.unreadSize.Load() < analysisTransferSize {
 		return err
 	}
 	return i.workers.useWorker(ctx, func(w *worker) error { return w.runStatements(getAnalyzeSQL(table.staging.GetTableName())) })

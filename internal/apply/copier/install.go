@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -25,8 +24,6 @@ const (
 	minLargeRowCount = 20000
 	// maxRebuildTableCount bounds the entries that rebuilt indexes add to the server's lock table.
 	maxRebuildTableCount = 200
-	// swapTimeout limits the wait of a swap for readers.
-	swapTimeout = 3 * time.Second
 )
 
 // ErrStagingLost reports that a crash or a failover of the subscriber has undone a part of Load, or that
@@ -169,21 +166,6 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 // GetSQL returns a statement that fails if the guard's condition holds.
 func (g *Guard) GetSQL() string {
 	return "SELECT " + target.GetRaiseSQL(g.Failure) + " WHERE " + g.Condition
-}
-
-// ListBarrierStatements returns the statements that commit the changes of the staging tables. They must precede GetSwapSQL.
-func (r *Result) ListBarrierStatements() []string { return store.ListBarrierStatements(swapTimeout) }
-
-// GetSwapSQL returns the statement that swaps all tables or none. The changes to the staging tables must
-// have committed. It makes the statements of GetInstallSQL do nothing if it succeeds.
-func (r *Result) GetSwapSQL() string {
-	var names, stagingNames []string
-	for _, table := range r.tables {
-		names = append(names, getRegclassSQL(table.source.Name))
-		stagingNames = append(stagingNames, getRegclassSQL(table.staging.GetTableName()))
-	}
-	return fmt.Sprintf("SELECT pgfanout.swap_tables(ARRAY[%s], ARRAY[%s], '%d ms')",
-		strings.Join(names, ", "), strings.Join(stagingNames, ", "), swapTimeout.Milliseconds())
 }
 
 // parseTableChange returns the change that would create the publisher's table, or the zero value if the plan has none.

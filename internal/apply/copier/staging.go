@@ -28,9 +28,6 @@ const (
 	maxRangeSize = 32 << 20
 	// maxRangeSeconds limits the time of a range under a rate limit, which an interruption loses.
 	maxRangeSeconds = 10
-	// A copy swaps tables only from minSwapSize bytes, and up to maxSwapTableCount, which bounds its locks.
-	minSwapSize       = 4 << 20
-	maxSwapTableCount = 200
 )
 
 // stagedTable is one table of a copy.
@@ -322,19 +319,12 @@ func (l *loader) createStagingTables(ctx context.Context, result *Result, unfini
 	if err = l.Policy.StoreID.InsertSnapshot(ctx, l.Conn, snapshot); err != nil {
 		return err
 	}
-	result.ShouldSwap = l.Policy.IsInitial && sumSizes(result.tables) >= minSwapSize && len(result.tables) <= maxSwapTableCount &&
-		!slices.ContainsFunc(result.tables, func(table *stagedTable) bool {
-			return table.destination == nil || l.finished[table.source.Name] != nil && !table.isReplacement
-		})
-	for index := 0; err == nil && result.ShouldSwap && index < len(unfinished); index++ {
-		result.ShouldSwap, err = unfinished[index].destination.IsSwappable(ctx, l.Conn)
+	if err = l.chooseSwap(ctx, result); err != nil {
+		return err
 	}
 	rangeSize := min(max(sumSizes(unfinished)/int64(2*l.MaxConnectionCount), minRangeSize), maxRangeSize)
 	if l.MaxBytesPerSecond > 0 {
 		rangeSize = min(rangeSize, max(rateBurstSize, l.MaxBytesPerSecond*maxRangeSeconds/int64(l.MaxConnectionCount)))
-	}
-	if err != nil {
-		return err
 	}
 	creations, creationCtx := errgroup.WithContext(ctx)
 	creations.SetLimit(l.MaxConnectionCount)
@@ -371,7 +361,7 @@ func (l *loader) inspectStagingTables(ctx context.Context, result *Result, table
 			err = l.createKeyTable(ctx, table, snapshotID)
 		}
 		if err == nil && result.ShouldSwap {
-			err = l.Conn.QueryRow(ctx, "SELECT pgfanout.describe_table($1) = pgfanout.describe_table($2)", table.destination.OID, table.model.OID).Scan(&result.ShouldSwap)
+			err = l.compareDefinitions(ctx, result, table)
 		}
 		err = table.wrapError(err)
 	}

@@ -163,7 +163,7 @@ func (s *StagingLoader) StageTables(attempt *CopyAttempt) error {
 	return ErrStaged
 }
 
-// DropStaging removes the staging tables of a copy that has committed. If an event trigger or a lock prevents
+// DropStaging analyzes the swapped tables of a copy that has committed, and removes its staging tables. If an event trigger or a lock prevents
 // that, the stream continues.
 func (s *StagingLoader) DropStaging() error {
 	conn, err := s.JoinSession(stagingSettings)
@@ -172,6 +172,9 @@ func (s *StagingLoader) DropStaging() error {
 	}
 	defer sqlconn.Close(conn)
 	defer s.StatusTracker.HasManyStagingTables.Store(false)
+	if err = s.Store.ID.AnalyzeSwappedTables(s.Ctx, conn); err != nil && !sessionerror.IsRejection(err) { // autovacuum also analyzes them
+		return err
+	}
 	for delay := time.Second; ; delay = min(2*delay, time.Hour) {
 		if err = s.Store.ID.DropAllStaging(s.Ctx, conn); !sessionerror.IsRejection(err) {
 			return err

@@ -71,7 +71,7 @@ func TestFillfactorOfHotTablesIsLowWhilePruningIsBlocked(t *testing.T) {
 		pgserver.MustExec(t, conn, "SELECT pg_stat_force_next_flush()")
 		requireOptions(true, 0, expected)
 	}
-	if pgserver.MustQueryValue[bool](t, conn, "SELECT pgfanout.is_swappable('plain'::regclass) OR NOT pgfanout.is_swappable('local'::regclass)") {
+	if pgserver.MustQueryValue[bool](t, conn, "SELECT pgfanout.find_swap_obstacle('plain'::regclass, true) IS NULL OR pgfanout.find_swap_obstacle('local'::regclass, true) IS NOT NULL") {
 		t.Error("expected that only the table with its own fillfactor is swappable")
 	}
 	pgserver.MustExec(t, conn, "ALTER TABLE edited SET (fillfactor = 20)")

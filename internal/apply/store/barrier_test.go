@@ -17,7 +17,7 @@ import (
 func runBarrier(t *testing.T, conn *pgx.Conn, timeout time.Duration) (isPassed bool) {
 	t.Helper()
 	pgserver.MustExec(t, conn, "BEGIN")
-	for _, sql := range ListBarrierStatements(timeout) {
+	for _, sql := range ListBarrierStatements(timeout, timeout) {
 		pgserver.MustExec(t, conn, sql)
 	}
 	defer pgserver.MustExec(t, conn, "COMMIT")
@@ -87,5 +87,29 @@ func TestBarrierAwaitsEarlierWriter(t *testing.T) {
 			t.Errorf("the barrier has not awaited %q in database %s", writer.startSQL, writer.database)
 		}
 		topology.RequireNoError(t, clients.Wait())
+	}
+}
+
+func TestBarrierAwaitsFeedbackOfStandby(t *testing.T) {
+	for name, slotName := range map[string]string{"WAL sender": "", "slot": "standby"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			primary := pgserver.StartForTest(t, pgserver.Options{})
+			conn := primary.ConnectForTest(t, "postgres")
+			_, err := Open(t.Context(), conn, "barrier")
+			topology.RequireNoError(t, err)
+			pgserver.MustExec(t, conn, "SELECT pg_create_physical_replication_slot('standby', true)")
+			standby, err := primary.StartStandby(t.Context(), "standby", pgserver.Options{
+				Settings: map[string]string{"hot_standby_feedback": "on", "wal_receiver_status_interval": "1s", "primary_slot_name": slotName},
+			})
+			topology.RequireNoError(t, err)
+			standby.CloseAfterTest(t)
+			topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+				return conn.QueryRow(ctx, "SELECT FROM pg_stat_replication, pg_replication_slots WHERE coalesce(backend_xmin, xmin) IS NOT NULL").Scan()
+			}))
+			if !runBarrier(t, conn, time.Minute) {
+				t.Error("the barrier has not awaited the feedback of an idle standby")
+			}
+		})
 	}
 }

@@ -153,6 +153,27 @@ func DropStaging(ctx context.Context, conn *pgx.Conn, all ...*Staging) error {
 	return nil
 }
 
+// AnalyzeSwappedTables collects the statistics that the tables of a committed copy lack, in descending order of their row counts.
+func (id ID) AnalyzeSwappedTables(ctx context.Context, conn *pgx.Conn) error {
+	all, err := id.ListStaging(ctx, conn)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(all, func(left, right *Staging) int { return cmp.Compare(right.RowCount, left.RowCount) })
+	for _, staging := range all {
+		source, err := entry.ParseTable(staging.Descriptor)
+		if err == nil && staging.RowCount > 0 {
+			_, err = conn.Exec(ctx, `SELECT pgfanout.analyze_table(swapped) FROM pg_catalog.to_regclass($1) swapped
+				WHERE pg_catalog.to_regclass($2) IS NULL AND swapped IS NOT NULL AND pg_catalog.pg_stat_get_last_analyze_time(swapped) IS NULL`,
+				source.Name.Quote(), staging.GetTableName().Quote())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // DropAllStaging removes whatever the subscription's copies have staged.
 func (id ID) DropAllStaging(ctx context.Context, conn *pgx.Conn) error {
 	all, err := id.ListStaging(ctx, conn)

@@ -40,7 +40,7 @@ var schemaFiles embed.FS
 
 var subscriberSchema = migration.Schema{
 	Files: schemaFiles, HistoryTable: "subscriber_migrations", InitialTable: "subscriptions",
-	FormerFunctions:    []string{"claim_key", "check_table_files", "mark_filled_leaves", "count_maintenance", "list_table_files", "has_truncation_files"},
+	FormerFunctions:    []string{"claim_key", "check_table_files", "mark_filled_leaves", "count_maintenance", "list_table_files", "has_truncation_files", "is_swappable"},
 	OptionalMigrations: []string{"005_publisher_index.sql"},
 	UnqualifiedStatements: []string{
 		"UPDATE pgfanout.adopted_transactions SET recorded_xid = pg_catalog.pg_current_xact_id()::xid", "UPDATE pgfanout.copy_tables SET snapshot_id = 0",

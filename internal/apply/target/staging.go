@@ -113,18 +113,19 @@ func (t CopyGenerator) GetKeyDeletionSQL(name string, keyColumns []int) string {
 		t.formatColumns(keyColumns, "t.%[1]s::%[4]s %[3]s s.%[1]s::%[4]s", " AND "), t.formatColumns(keyColumns, "t.%[1]s", ", "), t.formatColumns(keyColumns, "s.%[1]s", ", "))
 }
 
-// IsSwappable reports whether the table is empty, and can be dropped for another with the same definition.
+// FindSwapObstacle returns "" if the table is empty, and can be dropped for another with the same definition, and otherwise the reason.
 // The default of an unpublished column prevents that if it may depend on the transaction that inserts the row.
-func (t *Table) IsSwappable(ctx context.Context, conn *pgx.Conn) (isSwappable bool, err error) {
+func (t *Table) FindSwapObstacle(ctx context.Context, conn *pgx.Conn) (reason string, err error) {
 	if t.IsHypertable() { // queries would omit the rows that its own heap then has
-		return false, nil
+		return "it is a hypertable", nil
 	}
 	publishedNumbers := make([]int16, len(t.Columns))
 	for index := range t.Columns {
 		publishedNumbers[index] = t.Columns[index].Number
 	}
-	err = conn.QueryRow(ctx, `SELECT pgfanout.is_swappable($1) AND NOT `+t.ConfineCondition("EXISTS (SELECT FROM "+t.name+")")+`
-		AND NOT EXISTS (SELECT FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = $1 AND adnum <> ALL ($2)
-			AND attgenerated = '' AND adbin NOT LIKE '{CONST%' AND pg_get_expr(adbin, adrelid) NOT LIKE 'nextval(%')`, t.OID, publishedNumbers).Scan(&isSwappable)
-	return isSwappable, err
+	err = conn.QueryRow(ctx, `SELECT coalesce(pgfanout.find_swap_obstacle($1, true), CASE WHEN `+t.ConfineCondition("EXISTS (SELECT FROM "+t.name+")")+` THEN 'it is not empty' END,
+		(SELECT format('the default of its unpublished column %I can depend on the transaction', attname)
+			FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = $1 AND adnum <> ALL ($2)
+			AND attgenerated = '' AND adbin NOT LIKE '{CONST%' AND pg_get_expr(adbin, adrelid) NOT LIKE 'nextval(%' LIMIT 1), '')`, t.OID, publishedNumbers).Scan(&reason)
+	return reason, err
 }

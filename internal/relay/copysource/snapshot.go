@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -20,6 +21,8 @@ import (
 const (
 	// snapshotTimeout limits the steps of a copy up to its snapshot and position.
 	snapshotTimeout = 8 * time.Second
+	// maxPlanningCount is the number of tables whose queries are planned at once.
+	maxPlanningCount = 8
 )
 
 // Snapshot is an exported snapshot of the publisher, with the tables that a subscription must copy. It
@@ -187,16 +190,25 @@ func (s *Snapshot) planTables(ctx context.Context) error {
 	if err != nil {
 		return p.classifyCopyError(err)
 	}
-	for index := range selected.targets {
-		table := &copiedTable{target: &selected.targets[index]}
-		plan, err := s.planTable(ctx, table, comparison, staged[table.target.Table.Name])
-		if err != nil {
+	s.Plan.Tables = make([]protocol.TablePlan, len(selected.targets))
+	tables := make([]copiedTable, len(selected.targets))
+	for index := range tables {
+		table := &tables[index]
+		table.target = &selected.targets[index]
+		s.tables[table.target.Table.Name] = table
+		if s.Plan.Tables[index], err = s.planTable(ctx, table, comparison, staged[table.target.Table.Name]); err != nil {
 			return err
 		}
-		s.tables[table.target.Table.Name] = table
-		s.Plan.Tables = append(s.Plan.Tables, plan)
 	}
-	return nil
+	// A failure cancels no other query, which would close its connection.
+	queries, queryCtx := errgroup.WithContext(ctx)
+	queries.SetLimit(maxPlanningCount)
+	for index := range tables {
+		if plan := &s.Plan.Tables[index]; !plan.IsFinished && plan.OutdatedReason == "" && queryCtx.Err() == nil {
+			queries.Go(func() error { return s.planReads(ctx, &tables[index], plan) })
+		}
+	}
+	return queries.Wait()
 }
 
 // planTable compares the table with the log through current, which is for this snapshot. staged may be nil.
@@ -228,21 +240,26 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 	if !current.isUnchanged(target, 0, endLSN, 0) {
 		plan.OutdatedReason = s.planner.decodeText(fmt.Sprintf(
 			"table %s: its latest schema change, or a commit before that, is not yet visible on the publisher", target.Table.Name))
-		return plan, nil
 	}
-	err = s.runGuarded(ctx, table, func(conn *pgx.Conn) (err error) {
+	return plan, nil
+}
+
+// planReads completes the plan of a table whose rows must be read. It is safe for concurrent use with other tables.
+func (s *Snapshot) planReads(ctx context.Context, table *copiedTable, plan *protocol.TablePlan) error {
+	target := table.target
+	err := s.runGuarded(ctx, table, func(conn *pgx.Conn) (err error) {
 		plan.Scans, err = table.planScans(ctx, conn)
 		return err
 	})
 	if protocol.HasCode(err, protocol.CodeCopyOutdated) {
 		plan.Scans, plan.OutdatedReason = nil, err.Error()
-		return plan, nil
+		return nil
 	}
 	// A table without a key is not refreshed, and keeps its snapshot.
 	if table.staged != nil && target.Table.Identity == schema.IdentityKey && target.CopyFilters == nil && table.isReloadCheaper(table.staged.countInserts(target)) {
 		plan.DiscardReason = errTooManyChanges.Error()
 	}
-	return plan, err
+	return err
 }
 
 func (s *Snapshot) readExpressionHashes(ctx context.Context, table *copiedTable) (hashes sqlconn.ExpressionHashes, err error) {

@@ -4,7 +4,7 @@
 #   a REPEATABLE READ transaction begins on it, and later reads the table. A delay of the replay makes that moment reproducible.
 #   CONTROL=1 keeps the standby running. VARIANT=default_settings omits wal_keep_size.
 # Effect: the reader silently sees a part of the rows that one transaction of the publisher inserted.
-# Cause: pgfanout.is_swappable (internal/apply/store/functions/swap.sql) finds no walsender, physical slot or archive.
+# Cause: the swap (internal/apply/store/functions/swap.sql) found no walsender, physical slot or archive.
 . "$(dirname "$0")/../lib.sh"
 STANDBY_PORT=$((BASE_PORT + 10)) ROW_COUNT=300000
 if [ "${VARIANT:-}" = default_settings ]; then start_servers; else start_servers wal_keep_size=1GB; fi

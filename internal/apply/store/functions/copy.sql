@@ -21,17 +21,26 @@ CREATE OR REPLACE FUNCTION pgfanout.has_user_dependency(class oid, id oid) RETUR
             WHERE oid = (SELECT coalesce(nullif(typelem, 0), oid) FROM pg_type WHERE oid = refobjid))))
 $$;
 
--- The indexes of a table that can be created again exactly. definition is the text after the table's name.
-CREATE OR REPLACE FUNCTION pgfanout.list_rebuildable_indexes(table_oid oid)
-RETURNS TABLE (index_oid oid, index_name name, create_command text, definition text, constraint_kind text) LANGUAGE sql STABLE AS $$
-    SELECT c.oid, c.relname, command,
+-- The indexes of a table that can be created again exactly. definition is the text after the table's name, and completion has the statements
+-- that follow the build. With allows_dependents, a foreign key or a view may depend on the index.
+DROP FUNCTION IF EXISTS pgfanout.list_rebuildable_indexes(oid);
+CREATE OR REPLACE FUNCTION pgfanout.list_rebuildable_indexes(table_oid oid, allows_dependents boolean)
+RETURNS TABLE (index_oid oid, index_name name, create_command text, definition text, is_constraint boolean, completion text) LANGUAGE plpgsql STABLE
+SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN QUERY SELECT c.oid, c.relname, command,
         substr(pg_get_indexdef(c.oid), length(format('%s %I ON %s.%I ', command, c.relname, t.relnamespace::regnamespace, t.relname)) + 1),
-        CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' END
+        k.oid IS NOT NULL,
+        concat(CASE WHEN k.oid IS NOT NULL THEN format('ALTER TABLE %s ADD %s USING INDEX %I;', table_name, CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' ELSE 'UNIQUE' END, c.relname) END,
+            CASE WHEN i.indisclustered THEN format('ALTER TABLE %s CLUSTER ON %I;', table_name, c.relname) END,
+            CASE WHEN i.indisreplident THEN format('ALTER TABLE %s REPLICA IDENTITY USING INDEX %I;', table_name, c.relname) END,
+            format('COMMENT ON INDEX %s.%I IS ', t.relnamespace::regnamespace, c.relname) || quote_literal(obj_description(c.oid, 'pg_class')) || ';',
+            format('COMMENT ON CONSTRAINT %I ON %s IS ', c.relname, table_name) || quote_literal(obj_description(k.oid, 'pg_constraint')) || ';')
     FROM pg_index i
     JOIN pg_class t ON t.oid = i.indrelid
     JOIN pg_class c ON c.oid = i.indexrelid
     LEFT JOIN pg_constraint k ON k.conrelid = t.oid AND k.conindid = c.oid AND k.contype IN ('p', 'u'),
-    LATERAL (SELECT CASE WHEN i.indisunique THEN 'CREATE UNIQUE INDEX' ELSE 'CREATE INDEX' END) prefix(command)
+    LATERAL (SELECT CASE WHEN i.indisunique THEN 'CREATE UNIQUE INDEX' ELSE 'CREATE INDEX' END, format('%s.%I', t.relnamespace::regnamespace, t.relname)) names(command, table_name)
     WHERE t.oid = table_oid AND t.relkind = 'r' AND pg_has_role(t.relowner, 'USAGE') AND has_schema_privilege(t.relnamespace, 'CREATE')
         -- A build needs temporary files, and event triggers would observe the DDL.
         AND current_setting('temp_file_limit') = '-1' AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('R', 'A'))
@@ -41,40 +50,39 @@ RETURNS TABLE (index_oid oid, index_name name, create_command text, definition t
         -- From version 17, a build calls functions with another search_path.
         AND NOT pgfanout.has_user_dependency('pg_class'::regclass, c.oid)
         -- The definition omits the remaining properties.
-        AND NOT i.indisclustered AND NOT i.indisreplident AND c.reltablespace = 0
+        AND c.reltablespace = 0
         AND NOT EXISTS (SELECT FROM pg_attribute a WHERE a.attrelid = c.oid AND (a.attstattarget >= 0
             OR a.attname <> (SELECT attname FROM pg_attribute WHERE attrelid = t.oid AND attnum = i.indkey[a.attnum - 1])))
         AND NOT EXISTS (SELECT FROM (VALUES ('pg_class'::regclass, c.oid), ('pg_constraint', k.oid)) object(class, id)
-            WHERE EXISTS (SELECT FROM pg_description WHERE classoid = class AND objoid = id OFFSET 0)
-                OR EXISTS (SELECT FROM pg_depend WHERE classid = class AND objid = id AND deptype IN ('e', 'x') OFFSET 0)
-                OR EXISTS (SELECT FROM pg_depend WHERE refclassid = class AND refobjid = id AND deptype <> 'i' OFFSET 0))
+            WHERE EXISTS (SELECT FROM pg_depend WHERE classid = class AND objid = id AND deptype IN ('e', 'x') OFFSET 0)
+                OR EXISTS (SELECT FROM pg_depend WHERE refclassid = class AND refobjid = id AND deptype <> 'i'
+                    AND NOT (allows_dependents AND classid IN ('pg_constraint'::regclass, 'pg_rewrite'::regclass)) OFFSET 0))
         -- A definition can name an operator class or a collation only in a schema that the role may use.
         AND NOT EXISTS (SELECT FROM (SELECT opcnamespace FROM pg_opclass WHERE oid = ANY (i.indclass)
                 UNION ALL SELECT collnamespace FROM pg_collation WHERE oid = ANY (i.indcollation)) used(namespace)
             WHERE NOT has_schema_privilege(namespace, 'USAGE'))
-    ORDER BY c.oid
-$$;
+    ORDER BY c.oid;
+END $$;
 
 -- Inserts into an empty table without its indexes, and then builds them, which costs a quarter as much.
 CREATE OR REPLACE FUNCTION pgfanout.insert_and_rebuild(table_oid regclass, insert_statement text) RETURNS void LANGUAGE plpgsql
-SET default_tablespace = '' SET enable_seqscan = on AS $$
+SET default_tablespace = '' SET enable_seqscan = on SET maintenance_work_mem = '256MB' SET max_parallel_maintenance_workers = 7 AS $$
 DECLARE
     writer_lock_timeout constant text := current_setting('lock_timeout');
     script text := '';
     selected record;
 BEGIN
-    IF EXISTS (SELECT FROM pgfanout.list_rebuildable_indexes(table_oid)) THEN
+    IF EXISTS (SELECT FROM pgfanout.list_rebuildable_indexes(table_oid, false)) THEN
         BEGIN
             -- A short wait lets a polling reader finish. A longer reader keeps its lock, and the table its indexes.
             SET LOCAL lock_timeout = '100ms';
             EXECUTE format('LOCK TABLE ONLY %s IN ACCESS EXCLUSIVE MODE', table_oid);
             PERFORM set_config('lock_timeout', writer_lock_timeout, true);
-            FOR selected IN SELECT * FROM pgfanout.list_rebuildable_indexes(table_oid) WITH ORDINALITY LOOP
-                script := script || format('%s %I ON %s %s;', selected.create_command, selected.index_name, table_oid, selected.definition);
-                IF selected.constraint_kind IS NULL THEN
+            FOR selected IN SELECT * FROM pgfanout.list_rebuildable_indexes(table_oid, false) WITH ORDINALITY LOOP
+                script := script || format('%s %I ON %s %s;', selected.create_command, selected.index_name, table_oid, selected.definition) || selected.completion;
+                IF NOT selected.is_constraint THEN
                     EXECUTE format('DROP INDEX %s', selected.index_oid::regclass);
                 ELSE
-                    script := script || format('ALTER TABLE %s ADD %s USING INDEX %I;', table_oid, selected.constraint_kind, selected.index_name);
                     EXECUTE format('ALTER TABLE %s DROP CONSTRAINT %I', table_oid, selected.index_name);
                 END IF;
             END LOOP;

@@ -21,6 +21,19 @@ BEGIN
     RETURN true;
 END $$;
 
+-- Waits until the xmin of each connected standby with hot_standby_feedback follows the row of the latest barrier, or until the deadline. A standby
+-- reports it once in wal_receiver_status_interval. A WAL sender has it unless there is a slot.
+CREATE OR REPLACE FUNCTION pgfanout.wait_for_feedback(deadline timestamptz) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    barrier_age constant integer := (SELECT min(age(xmin)) FROM pgfanout.snapshot_barrier);
+BEGIN
+    WHILE clock_timestamp() < deadline AND EXISTS (SELECT FROM pg_stat_replication WHERE age(backend_xmin) >= barrier_age
+        UNION ALL SELECT FROM pg_replication_slots WHERE active AND age(xmin) >= barrier_age)
+    LOOP
+        PERFORM pg_sleep(0.02), pg_stat_clear_snapshot();
+    END LOOP;
+END $$;
+
 -- Whether VACUUM has frozen the row of the latest barrier.
 CREATE OR REPLACE FUNCTION pgfanout.is_barrier_passed() RETURNS boolean LANGUAGE sql AS $$
     SELECT coalesce(bool_and(age(b.xmin) > age(relfrozenxid)), false) FROM pgfanout.snapshot_barrier b JOIN pg_class c ON c.oid = b.tableoid

@@ -1,34 +1,54 @@
 -- These functions replace an empty table by a staging table that has the same definition.
 
--- Whether the role may drop the table, and nothing would be lost with it that swap_table does not restore.
-CREATE OR REPLACE FUNCTION pgfanout.is_swappable(table_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT t.relkind = 'r' AND pg_has_role(t.relowner, 'USAGE') AND has_schema_privilege(t.relowner, t.relnamespace, 'CREATE')
-        AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('R', 'A'))
-        -- The barrier of a swap would cancel the queries of a standby, and a publication would not send the staged rows.
-        AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid IN (SELECT pid FROM pg_stat_replication) AND datid IS NULL)
-        AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical') AND current_setting('archive_mode') = 'off'
-        AND current_setting('wal_keep_size') = '0'
-        AND NOT pgfanout.is_staging_published()
-        AND NOT EXISTS (SELECT FROM pg_publication_namespace WHERE pnnspid = t.relnamespace)
-        AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = t.oid)
-        AND NOT EXISTS (SELECT FROM pg_seclabel WHERE objoid = t.oid)
-        AND NOT EXISTS (SELECT FROM pgfanout.lowered_fillfactors l WHERE l.table_oid = t.oid) -- the new table would keep it
-        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = t.oid AND objsubid = 0
-            AND refclassid <> 'pg_namespace'::regclass)
-        AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype <> 'i'
-            AND refobjid = ANY (ARRAY[t.reltype, (SELECT typarray FROM pg_type WHERE oid = t.reltype)]))
-        AND NOT EXISTS (SELECT FROM pg_depend d WHERE refclassid = 'pg_class'::regclass AND refobjid = t.oid AND CASE classid
-            WHEN 'pg_type'::regclass THEN objid = t.reltype
-            WHEN 'pg_attrdef'::regclass THEN (SELECT adrelid = t.oid AND (d.refobjsubid > 0) FROM pg_attrdef WHERE oid = objid)
-            WHEN 'pg_constraint'::regclass THEN (SELECT conrelid = t.oid AND contype IN ('c', 'n', 'p', 'u') FROM pg_constraint WHERE oid = objid)
-            WHEN 'pg_class'::regclass THEN (SELECT relkind IN ('i', 't') OR relkind = 'S'
-                AND (deptype = 'a' OR relacl IS NULL AND obj_description(oid, 'pg_class') IS NULL) FROM pg_class WHERE oid = objid)
-            END IS NOT TRUE)
-        -- An expression that reads the whole row or a system column is valid only for this table.
-        AND NOT EXISTS (SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = t.oid UNION ALL SELECT adbin::text FROM pg_attrdef WHERE adrelid = t.oid
-            UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = t.oid) expressions(tree) WHERE tree ~ ':varattno (0|-)')
-        AND (SELECT count(*) FROM pg_index WHERE indrelid = t.oid) = (SELECT count(*) FROM pgfanout.list_rebuildable_indexes(t.oid))
-    FROM pg_class t WHERE t.oid = table_oid
+-- Returns NULL if the role may drop the table, and nothing would be lost with it that a swap does not restore. Otherwise it returns the reason.
+-- With allows_dependents, the table may have those of pgfanout.list_restorable_dependents.
+CREATE OR REPLACE FUNCTION pgfanout.find_swap_obstacle(table_oid oid, allows_dependents boolean) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    t constant pg_class := (SELECT c FROM pg_class c WHERE oid = find_swap_obstacle.table_oid);
+BEGIN
+    IF t.relkind IS DISTINCT FROM 'r' OR t.relispartition THEN
+        RETURN 'it is partitioned, or a partition';
+    -- ALTER TABLE ... OWNER TO checks the privilege of the new owner, unless a superuser runs it.
+    ELSIF NOT (pg_has_role(t.relowner, 'USAGE') AND (current_setting('is_superuser')::boolean OR has_schema_privilege(t.relowner, t.relnamespace, 'CREATE'))) THEN
+        RETURN 'the role does not own it, or its owner lacks CREATE on its schema';
+    ELSIF EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('R', 'A')) THEN
+        RETURN 'the database has an event trigger that is enabled for replicas';
+    -- A publication would not send the staged rows.
+    ELSIF pgfanout.is_staging_published() OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnnspid = t.relnamespace)
+        OR EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = t.oid)
+    THEN
+        RETURN 'a publication or a built-in subscription of the subscriber contains it';
+    ELSIF EXISTS (SELECT FROM pg_seclabel WHERE objoid = t.oid) THEN
+        RETURN 'it has a security label';
+    ELSIF EXISTS (SELECT FROM pgfanout.lowered_fillfactors l WHERE l.table_oid = t.oid) THEN -- the new table would keep it
+        RETURN 'an applier has lowered its fillfactor';
+    -- Such an expression is valid only for this table.
+    ELSIF EXISTS (SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = t.oid UNION ALL SELECT adbin::text FROM pg_attrdef WHERE adrelid = t.oid
+        UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = t.oid) expressions(tree) WHERE tree ~ ':varattno (0|-)')
+    THEN
+        RETURN 'one of its expressions reads the whole row or a system column';
+    END IF;
+    RETURN coalesce(
+        (SELECT 'it depends on ' || pg_describe_object(refclassid, refobjid, 0) FROM pg_depend
+            WHERE classid = 'pg_class'::regclass AND objid = t.oid AND objsubid = 0 AND refclassid <> 'pg_namespace'::regclass LIMIT 1),
+        (SELECT pg_describe_object(classid, objid, 0) || ' uses its row type' FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype <> 'i'
+            AND refobjid = ANY (ARRAY[t.reltype, (SELECT typarray FROM pg_type WHERE oid = t.reltype)]) LIMIT 1),
+        (SELECT pg_describe_object(classid, objid, 0) || ' cannot be restored' FROM (
+            SELECT classid, objid FROM pg_depend d WHERE refclassid = 'pg_class'::regclass AND refobjid = t.oid AND CASE classid
+                WHEN 'pg_type'::regclass THEN objid = t.reltype
+                WHEN 'pg_attrdef'::regclass THEN (SELECT adrelid = t.oid AND (d.refobjsubid > 0) FROM pg_attrdef WHERE oid = objid)
+                WHEN 'pg_constraint'::regclass THEN (SELECT conrelid = t.oid AND contype IN ('c', 'n', 'p', 'u') FROM pg_constraint WHERE oid = objid)
+                WHEN 'pg_class'::regclass THEN (SELECT relkind IN ('i', 't') OR relkind = 'S'
+                    AND (deptype = 'a' OR relacl IS NULL AND obj_description(oid, 'pg_class') IS NULL) FROM pg_class WHERE oid = objid)
+                END IS NOT TRUE
+            EXCEPT SELECT class_oid, object_oid FROM pgfanout.list_restorable_dependents(ARRAY[t.oid]) WHERE allows_dependents) dependents LIMIT 1),
+        (SELECT format('index %s cannot be built again', indexrelid::regclass) FROM pg_index WHERE indrelid = t.oid
+            AND indexrelid NOT IN (SELECT index_oid FROM pgfanout.list_rebuildable_indexes(t.oid, allows_dependents)) LIMIT 1));
+END $$;
+
+-- Returns the WITH clause of a table or view, or NULL.
+CREATE OR REPLACE FUNCTION pgfanout.format_options(relation_oid oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT 'WITH (' || string_agg(format('%I = %L', option_name, option_value), ', ') || ')' FROM pg_class, pg_options_to_table(reloptions) WHERE oid = relation_oid
 $$;
 
 CREATE OR REPLACE FUNCTION pgfanout.create_replacement(old_table regclass, staging_name name) RETURNS void LANGUAGE plpgsql
@@ -36,9 +56,7 @@ SET default_tablespace = '' AS $$
 DECLARE
     statement text;
 BEGIN
-    PERFORM pgfanout.create_staging_table(format('pgfanout.%I', staging_name), format('(LIKE %s INCLUDING ALL EXCLUDING INDEXES) %s', old_table,
-        (SELECT 'WITH (' || string_agg(format('%I = %L', option_name, option_value), ', ') || ')'
-            FROM pg_class, pg_options_to_table(reloptions) WHERE oid = old_table)));
+    PERFORM pgfanout.create_staging_table(format('pgfanout.%I', staging_name), format('(LIKE %s INCLUDING ALL EXCLUDING INDEXES) %s', old_table, pgfanout.format_options(old_table)));
     -- LIKE gives every identity sequence the type bigint.
     FOR statement IN SELECT format('ALTER SEQUENCE %s AS %s MINVALUE %s MAXVALUE %s',
             pg_get_serial_sequence(format('pgfanout.%I', staging_name), attname), seqtypid::regtype, seqmin, seqmax)
@@ -61,7 +79,7 @@ CREATE OR REPLACE FUNCTION pgfanout.describe_table(table_oid oid) RETURNS text L
                 (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum))
             FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
         ARRAY(SELECT ROW(conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint'))
-            FROM pg_constraint WHERE conrelid = t.oid AND contype NOT IN ('p', 'u') ORDER BY conname))::text
+            FROM pg_constraint WHERE conrelid = t.oid AND contype NOT IN ('f', 'p', 'u') ORDER BY conname))::text
     FROM pg_class t WHERE t.oid = table_oid
 $$;
 
@@ -80,7 +98,7 @@ DECLARE
     has_rows boolean;
 BEGIN
     -- Planning the query would call the function of an index or statistics object that the owner has added.
-    IF pgfanout.is_swappable(old_table) AND pgfanout.describe_table(old_table) = pgfanout.describe_table(staging_table) THEN
+    IF pgfanout.find_swap_obstacle(old_table, false) IS NULL AND pgfanout.describe_table(old_table) = pgfanout.describe_table(staging_table) THEN
         EXECUTE format('SELECT EXISTS (SELECT FROM %s)', old_table) INTO has_rows;
     END IF;
     IF has_rows IS NOT FALSE THEN
@@ -88,16 +106,14 @@ BEGIN
     END IF;
     -- If the old index was altered instead of dropped, renaming its counterpart fails.
     FOR selected IN SELECT indexrelid::regclass AS index_oid FROM pg_index WHERE indrelid = staging_table
-        EXCEPT SELECT n.index_oid::regclass FROM pgfanout.list_rebuildable_indexes(staging_table) n JOIN pgfanout.list_rebuildable_indexes(old_table) o
+        EXCEPT SELECT n.index_oid::regclass FROM pgfanout.list_rebuildable_indexes(staging_table, false) n JOIN pgfanout.list_rebuildable_indexes(old_table, false) o
             ON n.index_name = staging_name || '_' || o.index_oid AND n.definition = o.definition
     LOOP
         EXECUTE format('DROP INDEX %s', selected.index_oid);
     END LOOP;
-    FOR selected IN SELECT * FROM pgfanout.list_rebuildable_indexes(old_table) LOOP
-        script := script || format('ALTER INDEX %s.%I RENAME TO %I;', old.relnamespace::regnamespace, staging_name || '_' || selected.index_oid, selected.index_name);
-        IF selected.constraint_kind IS NOT NULL THEN
-            script := script || format('ALTER TABLE %s ADD %s USING INDEX %I;', table_name, selected.constraint_kind, selected.index_name);
-        END IF;
+    FOR selected IN SELECT * FROM pgfanout.list_rebuildable_indexes(old_table, false) LOOP
+        script := script || format('ALTER INDEX %s.%I RENAME TO %I;', old.relnamespace::regnamespace, staging_name || '_' || selected.index_oid, selected.index_name)
+            || selected.completion;
     END LOOP;
     FOR selected IN SELECT s.oid::regclass AS sequence, s.relname, attname, deptype FROM pg_depend JOIN pg_class s ON s.oid = objid AND s.relkind = 'S'
         JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
@@ -151,20 +167,26 @@ CREATE OR REPLACE FUNCTION pgfanout.swap_tables(old_tables regclass[], staging_t
 LANGUAGE plpgsql SET lock_timeout = '100ms' SET enable_seqscan = on AS $$
 DECLARE
     deadline constant timestamptz := clock_timestamp() + timeout;
-    has_no_reader constant boolean := pgfanout.is_barrier_passed();
+    dependents record;
 BEGIN
-    WHILE has_no_reader LOOP
+    IF NOT pgfanout.is_barrier_passed() THEN
+        RAISE LOG 'pgfanout inserts the copied rows instead of swapping tables: a transaction of this server or of a standby precedes the staged rows';
+        RETURN false;
+    END IF;
+    LOOP
         BEGIN
-            EXECUTE format('LOCK TABLE %s IN ACCESS EXCLUSIVE MODE', array_to_string(old_tables, ', '));
+            dependents := pgfanout.remove_dependents(old_tables);
             PERFORM pgfanout.swap_table(old_table, staging_table) FROM unnest(old_tables, staging_tables) pairs(old_table, staging_table);
+            PERFORM pgfanout.restore_dependents(staging_tables, dependents.script, dependents.signatures);
             RETURN true;
         EXCEPTION
             WHEN lock_not_available OR deadlock_detected OR query_canceled THEN -- the applier cancels a wait for a blocked reader
                 EXIT WHEN clock_timestamp() >= deadline;
-            WHEN raise_exception OR syntax_error_or_access_rule_violation OR dependent_objects_still_exist THEN
+            WHEN OTHERS THEN -- the insertion needs none of these statements
                 RAISE LOG 'pgfanout inserts the copied rows instead of swapping tables: %', SQLERRM;
                 RETURN false;
         END;
     END LOOP;
+    RAISE LOG 'pgfanout inserts the copied rows instead of swapping tables: another transaction locks one of them';
     RETURN false;
 END $$;
