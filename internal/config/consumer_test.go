@@ -22,6 +22,7 @@ func TestConsumerErrors(t *testing.T) {
 		{"user=reports", "", `consumer "reports": dsn is not set`},
 		{`"reports"`, `"reports/daily"`, `/f:22: consumer name "reports/daily" is invalid`},
 		{`["sales"]`, `[]`, `/f:23: consumer "reports" needs the names of its publications`},
+		{"max_slots = 3", `message_prefixes = ["a*b"]`, `/f:26: message_prefixes has "a*b"`},
 		{"max_slots = 3", "max_slots = 0", "/f:26: max_slots is 0"},
 		{"127.0.0.1:7432", "0.0.0.0:7432", `/f:10: pgoutput_address "0.0.0.0:7432" is reachable from other machines, which requires TLS`},
 		{"7432", "7400", "/f:10: pgoutput_address \"127.0.0.1:7400\" is already another address"},

@@ -125,7 +125,8 @@ func (r *run) parseRecords() []wal.Record {
 
 func (f *fixture) newRun(filesystem vfs.FS, bufferSize int64) *run {
 	r := &run{fixture: f}
-	r.options = Options{FS: filesystem, Directory: testDirectory, BufferSize: bufferSize, Output: r.collectOutput}
+	_, isBenchmark := f.t.(*testing.B) // the tests of other packages run without annotations
+	r.options = Options{FS: filesystem, Directory: testDirectory, BufferSize: bufferSize, Output: r.collectOutput, RecordsAnnotations: !isBenchmark}
 	return r
 }
 

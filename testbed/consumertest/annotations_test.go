@@ -2,6 +2,7 @@ package consumertest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -202,5 +203,9 @@ func TestSlotsNeedAnnotations(t *testing.T) {
 		return nil
 	})
 	f.MustRunCommand(t, "drop", "reports/items")
+	f.consumer.Keys["message_prefixes"] = []string{}
+	requireNoError(t, errors.Join(relay.Stop(f.ctx), f.WriteConfig(), relay.Start()))
 	f.createSlot("items")
+	f.Publisher.MustExec(t, "INSERT INTO item VALUES (3);"+formatEmit(true, "outbox", "'c'"))
+	f.requireMessages(f.readAll(f.startStream("items", 0, messageOptions)), "B I3 C")
 }

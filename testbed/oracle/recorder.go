@@ -103,7 +103,7 @@ func (r *Recorder) NewBootstrap() (_ *catalog.Bootstrap, err error) {
 func (r *Recorder) ReadWAL(ctx context.Context) (data []byte, err error) {
 	var endLSN pg.LSN
 	err = r.useConnection(ctx, func(conn *pgx.Conn) (err error) {
-		if _, err = conn.Exec(ctx, "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'oracle', '')"); err == nil {
+		if _, err = conn.Exec(ctx, "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'pgfanout', '')"); err == nil {
 			endLSN, err = queryLSN(ctx, conn, "SELECT pg_current_wal_flush_lsn()")
 		}
 		return err

@@ -208,6 +208,8 @@ func parseRecord(record *wal.Record, version int) (err error) {
 		_, parseErr = wal.ParseRedoLSN(record)
 	case manager == wal.ManagerXLOG && opcode == wal.OpcodeParameterChange:
 		_, parseErr = wal.ParseParameterChange(record)
+	case manager == wal.ManagerMessage:
+		parseErr = new(wal.Message).Parse(record)
 	case manager == wal.ManagerRelationMap:
 		_, parseErr = wal.ParseRelationMap(record)
 	case manager == wal.ManagerHeap2 && opcode == wal.OpcodeMultiInsert:

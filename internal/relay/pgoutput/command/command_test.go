@@ -23,7 +23,8 @@ var validCommands = map[string]Command{
 	"\nDROP_REPLICATION_SLOT s WAIT":                                                         DropSlot{Slot: "s", ShouldWait: true},
 	`START_REPLICATION SLOT s LOGICAL A/00000010 ("proto_version" '4', streaming 'parallel', two_phase 'on', origin 'ANY', messages 'false', binary,
 		publication_names '"O''N"",e" , Two-2,two-2')`: StartReplication{Slot: "s", LSN: 0xa_0000_0010, Publications: []string{`O'N",e`, "two-2"}, IsBinary: true, IsTwoPhase: true},
-	startPrefix + "(proto_version 1, publication_names 'F\xdcr')": StartReplication{Slot: "s", Publications: []string{"f\xdcr"}},
+	startPrefix + "(proto_version 1, publication_names p, messages, origin 'none')": StartReplication{Slot: "s", Publications: []string{"p"}, IncludesMessages: true, OmitsOrigins: true},
+	startPrefix + "(proto_version 1, publication_names 'F\xdcr')":                   StartReplication{Slot: "s", Publications: []string{"f\xdcr"}},
 }
 
 // invalidCommands maps each command to its SQLSTATE.
