@@ -68,6 +68,9 @@ linters:
         relay-router:
           files: ["**/internal/relay/router/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/relay }]
+        relay-erasedlog:
+          files: ["**/internal/relay/erasedlog/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/relay }]
         relay-stream:
           files: ["**/internal/relay/stream/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/relay$ }, { pkg: pgfanout/internal/relay/copysource }]

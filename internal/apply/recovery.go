@@ -139,5 +139,8 @@ func newStreamRequest(subscription *config.Subscription, state *order.State, pre
 			TableName: protocol.NewTableName(pending.Table), Mode: pending.Mode, LSN: pending.LSN, IsRequested: pending.IsRequested,
 		})
 	}
+	for _, table := range state.RewoundTables {
+		request.RewoundTables = append(request.RewoundTables, protocol.RewoundTable{TableName: protocol.NewTableName(table.Table), Anchor: table.Anchor, Method: table.Method})
+	}
 	return request
 }

@@ -32,6 +32,15 @@ func (l *Log) FindAnchor(ctx context.Context, position pg.Position) (pg.Anchor, 
 	}
 }
 
+// FindSharedAnchor is FindAnchor without an entry that the logs of other relays lack.
+func (l *Log) FindSharedAnchor(ctx context.Context, position pg.Position) (pg.Anchor, error) {
+	anchor, err := l.FindAnchor(ctx, position)
+	if err == nil && anchor.XID == entry.AnnouncementXID {
+		return l.FindAnchor(ctx, pg.Position{Timeline: anchor.Timeline, LSN: anchor.LSN - 1})
+	}
+	return anchor, err
+}
+
 // findLastAnchor searches the entries with startLSN < EndLSN <= endLSN. It returns zero if all are heartbeats.
 func (l *Log) findLastAnchor(ctx context.Context, startLSN, endLSN pg.LSN) (anchor pg.Anchor, err error) {
 	reader, err := l.NewReader(ctx, startLSN)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path/filepath"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
 )
 
 // Snapshot is the synced part of a log as files. Copied into a directory, they form a log that Open
@@ -66,6 +68,23 @@ func (s *Snapshot) CopyFile(writer io.Writer, file SnapshotFile) error {
 		return err
 	}
 	return s.log.copyBlocks(writer, start.offset, start.offset+file.Size)
+}
+
+// LinkFiles durably links s.Files into an existing directory. The log must be read-only.
+func (s *Snapshot) LinkFiles(directory string) error {
+	filesystem := s.log.filesystem
+	for _, file := range s.Files {
+		var err error
+		if path := filepath.Join(directory, file.Name); file.Name == manifestName {
+			err = vfs.ReplaceFile(filesystem, path, s.manifest)
+		} else {
+			err = vfs.LinkPrefix(filesystem, filepath.Join(s.log.directory, file.Name), path, file.Size)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return filesystem.SyncDirectory(directory)
 }
 
 // copyBlocks checks the blocks from startOffset to endOffset and writes them unchanged.

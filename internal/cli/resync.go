@@ -20,7 +20,7 @@ import (
 
 func (a *application) newResyncCommand() *cobra.Command {
 	var tables []string
-	var isForced, selectsLost bool
+	var isForced, selectsLost, isRewind bool
 	var consents store.Confirmations
 	command := &cobra.Command{
 		Use:   "resync {NAME | --lost}",
@@ -39,13 +39,20 @@ partitions or receives no deletes.
 With --table, only those tables are copied, and the slot is kept. The applier performs the copy;
 pgfanout wait awaits it.
 
+With --rewind, a subscription that a failover or a restore of the publisher has left with erased
+transactions returns to the last shared position. Only the changed rows are copied, and the rows
+of the erased transactions move to pgfanout.saved_rows. The command refuses unless a relay has kept
+those transactions, or if one of them has changed the schema of the slice.
+
 With --lost instead of NAME, the command runs for each subscription of the file whose slot is lost,
 and continues after a failure.`,
-		Example:           "  pgfanout resync warehouse_1\n  pgfanout resync warehouse_1 --table public.orders\n  pgfanout resync --lost",
+		Example:           "  pgfanout resync warehouse_1\n  pgfanout resync warehouse_1 --table public.orders\n  pgfanout resync --lost --rewind",
 		ValidArgsFunction: a.completeNames(listSubscriptionNames),
 	}
 	resync := func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
-		if len(tables) > 0 {
+		if isRewind {
+			return rewindSubscription(ctx, a.console, cfg, subscription)
+		} else if len(tables) > 0 {
 			return resyncTables(ctx, a.console, cfg, subscription, tables)
 		}
 		return resyncSubscription(ctx, a.console, cfg, subscription, isForced, consents)
@@ -63,24 +70,27 @@ and continues after a failure.`,
 			return a.runOnSubscriber(resync)(command, arguments)
 		}
 		return a.runWithConfig(func(ctx context.Context, cfg *config.Config, _ []string) error {
-			return resyncLostSubscriptions(ctx, a.console, cfg, consents)
+			return resyncLostSubscriptions(ctx, a.console, cfg, resync)
 		})(command, arguments)
 	}
 	command.Flags().BoolVar(&selectsLost, "lost", false, "copy every subscription whose slot is lost")
+	command.Flags().BoolVar(&isRewind, "rewind", false, "discard the transactions that a failover has erased, and copy only the changed rows")
 	command.Flags().StringArrayVar(&tables, "table", nil, "copy only `SCHEMA.TABLE`; may be repeated")
 	command.Flags().BoolVar(&isForced, "force", false, "also overwrite a promoted subscriber, which erases the writes since its promotion and removes its write fence")
 	command.Flags().BoolVar(&consents.PairsByKey, "pair-by-key", false, "keep the values of subscriber-only columns with the rows' present keys")
 	command.Flags().BoolVar(&consents.RemovesKeptRows, "remove-kept-rows", false, "also remove the rows that the subscription has kept although the publisher lacks them")
 	for _, flag := range []string{"force", "pair-by-key", "remove-kept-rows"} {
 		command.MarkFlagsMutuallyExclusive("table", flag)
+		command.MarkFlagsMutuallyExclusive("rewind", flag)
 	}
+	command.MarkFlagsMutuallyExclusive("rewind", "table")
 	command.MarkFlagsMutuallyExclusive("lost", "table")
 	command.MarkFlagsMutuallyExclusive("lost", "force")
 	return command
 }
 
 // resyncLostSubscriptions selects the subscriptions once, because the first reset can make a relay start a new change log.
-func resyncLostSubscriptions(ctx context.Context, output console, cfg *config.Config, consents store.Confirmations) error {
+func resyncLostSubscriptions(ctx context.Context, output console, cfg *config.Config, resync func(context.Context, *config.Config, *config.Subscription) error) error {
 	collector, err := newCollector(cfg, nil)
 	if err != nil {
 		return err
@@ -102,7 +112,7 @@ func resyncLostSubscriptions(ctx context.Context, output console, cfg *config.Co
 			err = pinPrimary(ctx, cfg, subscription)
 		}
 		if err == nil {
-			err = resyncSubscription(ctx, output, cfg, subscription, false, consents)
+			err = resync(ctx, cfg, subscription)
 		}
 		if err != nil {
 			failures = append(failures, fmt.Errorf("pgfanout resync %s: %w", subscription.Name, err))

@@ -141,6 +141,8 @@ type TablePlan struct {
 	OmitsDeletes bool `json:"omits_deletes,omitzero"`
 	// ExpressionHashes is empty unless the table has an unpublished generated column.
 	ExpressionHashes map[int16]string `json:"expression_hashes,omitzero"` // see sqlconn.ExpressionHashes
+	// IsKeyed permits RangeRequest.IsKeyed instead of Scans.
+	IsKeyed bool `json:"keyed,omitzero"`
 	// OutdatedReason tells why this snapshot cannot deliver the table, or is empty.
 	OutdatedReason string `json:"outdated_reason,omitzero"`
 
@@ -201,6 +203,8 @@ type RangeRequest struct {
 	// KeyColumns replaces Blocks. The response has a Delete message, with only the values of these columns,
 	// for each key that has changed since the snapshot of the staged rows, and then the rows of those keys.
 	KeyColumns []int `json:"key_columns,omitzero"`
+	// IsKeyed selects the keys of the erased commits and of the commits since the stream's position instead. Only a Copy entry at the end of this snapshot may install those rows.
+	IsKeyed bool `json:"keyed,omitzero"`
 }
 
 // OpenSnapshot requests a snapshot, which lasts until the stream is closed. Call ReceivePlan next.

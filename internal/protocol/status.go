@@ -68,6 +68,8 @@ type RelayStatus struct {
 	MaxEpoch pg.PublisherEpoch `json:"max_epoch,omitzero"`
 	// FormerPrimaries lists the primaries whose history the relay has left.
 	FormerPrimaries []PrimaryID `json:"former_primaries,omitempty"`
+	// ErasedRanges describes the entries from which the relay can serve a rewind.
+	ErasedRanges []ErasedRange `json:"erased_ranges,omitempty"`
 	// PublisherIncarnation is that of the last primary that the relay has seen, or zero.
 	PublisherIncarnation pg.Incarnation    `json:"publisher_incarnation,omitzero"`
 	PublisherEpoch       pg.PublisherEpoch `json:"publisher_epoch,omitzero"`
@@ -116,6 +118,8 @@ type SlotStatus struct {
 	LostLSN           pg.LSN `json:"lost_lsn"`
 	// IsLossStored is true if pgfanout.slots has the loss, so that only resync ends it.
 	IsLossStored bool `json:"is_loss_stored"`
+	// CanRewind is true if the slot is lost because of an erased transaction that the relay has kept.
+	CanRewind bool `json:"can_rewind,omitzero"`
 	// RefusedProtocol is that of an applier of another release that has recently reported, or empty.
 	RefusedProtocol string `json:"refused_protocol,omitzero"`
 	// HasStream is true while the relay serves an admitted stream of this generation.

@@ -89,6 +89,8 @@ type StreamRequest struct {
 	KeepsPartitions bool `json:"keeps_partitions,omitzero"`
 	// CopyTables lists the pending copies. A stream that is held for one has no entries, unless Staged is set.
 	CopyTables []PendingCopy `json:"copy_tables"`
+	// RewoundTables has those that erased commits have changed. CopyTables then pauses the stream.
+	RewoundTables []RewoundTable `json:"rewound_tables,omitzero"`
 	// Staged requests the Copy entry for staged tables. Its last element has the latest snapshot.
 	Staged []StagedTables `json:"staged,omitzero"`
 	// SkippedLSNs lists the transactions that a Copy entry omits, except from the copied tables.

@@ -61,7 +61,7 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 		floor := log.GetFloorAt(m.store.LimitFloor(log.GetFloorAt(deleteBefore)))
 		m.slots.SaveLocalCopy(floor)
 		if deleteErr := log.DeleteBefore(floor); !errors.Is(deleteErr, changelog.ErrClosed) {
-			err = errors.Join(err, deleteErr, m.deleteToastValues(log))
+			err = errors.Join(err, deleteErr, m.deleteToastValues(log), m.removeErasedLogs(log))
 		}
 		return err
 	}))
@@ -107,6 +107,7 @@ func (m *maintainer) planRetention(ctx context.Context) (log *changelog.Log, del
 			}
 		}
 	}
+	plan.DeleteBefore = m.limitToRewinds(plan.DeleteBefore, slots, optionalFloor)
 	// A damaged segment fails every transfer to a peer, so only a slot retains it.
 	if floor := log.GetFloorAboveDamage(); !slices.ContainsFunc(slots, func(current slot.Slot) bool { return current.IsRetainingLog() && current.RestartLSN < floor }) {
 		plan.DeleteBefore = max(plan.DeleteBefore, floor)

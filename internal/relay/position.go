@@ -17,7 +17,7 @@ import (
 )
 
 // errAnchorErased reports that the history of a change log lacks the transaction of an anchor.
-var errAnchorErased = errors.New("a failover or a restore of the publisher erased it")
+var errAnchorErased = errors.New(slot.ErasureCause)
 
 // historyChecker compares the positions of subscribers with the history of the change log.
 type historyChecker struct {

@@ -62,6 +62,7 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathDropSlot:     s.newSlotHandler(s.administrator.dropSlot),
 		"POST " + protocol.PathStandby:      s.newSlotHandler(s.administrator.checkStandby),
 		"POST " + protocol.PathAdoptSlot:    newOperationHandler(s, operation.adoptSlot),
+		"POST " + protocol.PathRewind:       newOperationHandler(s, operation.rewindSlot),
 		"POST " + protocol.PathPosition:     newOperationHandler(s, operation.checkAdmission),
 		"POST " + protocol.PathTargets:      newOperationHandler(s, operation.listTargets),
 		"POST " + protocol.PathRoots:        newOperationHandler(s, operation.describeRoots),

@@ -35,7 +35,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		PublisherLSN: primary.Status.FlushLSN, CheckpointLSN: r.store.GetCheckpoint().LSN, OldestActiveLSN: metadata.OldestActive.LSN,
 		MaxLogSize: r.getMaxLogSize(), MaxSlotLag: int64(r.config.getConfig().MaxSlotLag),
 		Epoch: metadata.Epoch, MaxEpoch: metadata.MaxEpoch, FormerPrimaries: metadata.FormerPrimaries,
-		Database: metadata.Database, PrimaryCheckAge: time.Since(primaryCheckTime), StandbyWarning: r.gate.GetWarning(),
+		Database: metadata.Database, PrimaryCheckAge: time.Since(primaryCheckTime), StandbyWarning: r.gate.GetWarning(), ErasedRanges: r.store.ErasedLogs.ListRanges(),
 	}
 	status.AwaitsArchive, status.ArchiveError = current.awaitsArchive, *cmp.Or(r.health.archiveError.Load(), new(string))
 	if current.err != nil {
@@ -110,6 +110,7 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 		IsTwoPhase: current.IsTwoPhase, IsConfigured: current.IsConfigured(r.config.getConfig()), State: protocol.StateDisconnected,
 		RestartLSN: current.RestartLSN, ConfirmedLSN: current.ConfirmedLSN, AppliedLSN: current.ConfirmedLSN,
 		RemainingLagBytes: local.MaxSlotLag, RemainingLogBytes: local.MaxLogSize, LostReason: current.LostReason, LostLSN: current.LostLSN,
+		CanRewind: configErr == nil && canRewind(current, local),
 	}
 	// An applier reports generation 0 until it has a position.
 	if report := r.slots.GetReport(current.Name); !report.ReceivedAt.IsZero() && (report.Generation == status.Generation || report.Generation == 0) {

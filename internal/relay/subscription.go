@@ -74,7 +74,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 	options, err := opened.buildOptions()
 	options.Send = output.SendMessages
 	if err == nil {
-		err = s.supervisor.checkPreferredRelay(subscription.Name)
+		err = cmp.Or(s.supervisor.checkPreferredRelay(subscription.Name), opened.checkErasedLogs())
 	}
 	if err != nil {
 		return err
@@ -105,7 +105,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 		spooled := options // snapshot requests read options, and have their own senders
 		spooled.BeginLargeRow = (&largeRowSpooler{output: output, directory: opened.settings.DataDirectory}).beginRow
 		if len(options.Staged) > 0 {
-			err = copysource.RunSwitch(ctx, spooled)
+			err = copysource.RunSwitch(ctx, spooled, s.copyResources)
 		} else {
 			err = stream.Run(ctx, spooled)
 		}
@@ -116,7 +116,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 func (s *subscriptionStream) buildOptions() (stream.Sender, error) {
 	options := stream.Sender{
 		Log: s.log, Relay: s, Router: &s.router, ToastValues: s.toastValues, Logger: s.logger.With("subscription", s.subscription.Name),
-		IsTwoPhase: s.subscription.IsTwoPhase(), OnCorruption: s.health.recordCorruption,
+		IsTwoPhase: s.subscription.IsTwoPhase(), OnCorruption: s.health.recordCorruption, ErasedLogs: s.store.ErasedLogs,
 	}
 	var err error
 	options.Publications, err = publication.EncodeNames(s.log.GetState(), s.subscription.Publications)
@@ -136,6 +136,7 @@ func (s *subscriptionStream) buildOptions() (stream.Sender, error) {
 	for _, table := range s.request.CopyTables {
 		options.PendingCopies = append(options.PendingCopies, entry.PendingCopy{Table: table.ToSchema(), Mode: table.Mode, LSN: table.LSN, IsRequested: table.IsRequested})
 	}
+	s.addRewoundTables(&options)
 	options.PreparedLSNs = slices.Concat(s.request.PreparedLSNs, options.PreparesToResend)
 	options.TablePositions = s.request.TablePositions
 	options.MarksAllResolved = s.request.MarksAllResolved

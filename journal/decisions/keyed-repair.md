@@ -15,4 +15,4 @@ Integer, UUID and plain text keys are formatted locally, where the publisher had
 `repair` without a flag still scans at a conflict, because it promises to correct every row. Correcting the conflict first and scanning afterwards would let the applier prepare transactions that lock the other differing rows.
 A keyed repair does not record the table's files as accepted, so it hides no local `TRUNCATE`.
 
-`resync --rewind` still needs a keyed copy. `target.KeyedMerge` has its merge.
+[`resync --rewind`](rewind.md) does use a keyed copy, because no log has the rows at its position.

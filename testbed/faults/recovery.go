@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -145,6 +146,8 @@ func (c *campaign) permitLossOfAll() {
 // requireRecovery waits until every relay and subscriber has a new transaction. It resyncs the
 // subscribers whose loss the round permits.
 func (c *campaign) requireRecovery(ctx context.Context) error {
+	// Its own source leaves the faults of a seed unchanged.
+	rewinder := c.newActor(ctx, rand.New(rand.NewPCG(c.options.Seed, uint64(c.result.CountFaults()))), "rewind")
 	start := time.Now()
 	lsn, id, err := c.markPosition(ctx)
 	if err != nil {
@@ -169,7 +172,7 @@ func (c *campaign) requireRecovery(ctx context.Context) error {
 				return fmt.Errorf("%w: %s stopped without cause: %+v", errFatal, subscriber.Name, subscription)
 			}
 			if subscription.State == "lost" || !subscriber.Applier.IsRunning() {
-				err = errors.Join(err, c.handleLoss(ctx, index, subscription))
+				err = errors.Join(err, c.handleLoss(ctx, rewinder, index, subscription))
 			} else if subscription.State != "streaming" || subscription.ConfirmedLSN < lsn || !c.recorder.HasReached(index, id) {
 				err = errors.Join(err, fmt.Errorf("expected transaction %d and confirmed_lsn >= %s, actual %+v", id, lsn, subscription))
 			}
@@ -180,9 +183,9 @@ func (c *campaign) requireRecovery(ctx context.Context) error {
 	return err
 }
 
-// handleLoss checks that a loss is permitted, has a reason and ends the applier, and then resyncs.
+// handleLoss checks that a loss is permitted, has a reason and ends the applier, and then rewinds or resyncs.
 // It always returns an error, because the subscriber has yet to recover.
-func (c *campaign) handleLoss(ctx context.Context, index int, subscription topology.SubscriptionStatus) error {
+func (c *campaign) handleLoss(ctx context.Context, rewinder *actor, index int, subscription topology.SubscriptionStatus) error {
 	subscriber := c.Subscribers[index]
 	switch {
 	case !c.mayBeLost[index]:
@@ -194,7 +197,14 @@ func (c *campaign) handleLoss(ctx context.Context, index int, subscription topol
 		return fmt.Errorf("the applier of a lost slot is still running: %+v", subscription)
 	}
 	c.logf("  %s is lost: %s", subscriber.Name, subscription.Error)
-	if err := errors.Join(requireNoCrash(ctx, subscriber.Applier), c.runResync(ctx, subscriber.Name), subscriber.Applier.Start()); err != nil {
+	isRewound, err := false, requireNoCrash(ctx, subscriber.Applier)
+	if err == nil && erasedAnchorPattern.MatchString(subscription.Error) {
+		isRewound, err = rewinder.rewindSubscriber(index)
+	}
+	if err == nil && !isRewound {
+		err = errors.Join(c.runResync(rewinder.ctx, subscriber.Name), subscriber.Applier.Start())
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", errFatal, err)
 	}
 	c.countEffect("slot was lost explicitly")

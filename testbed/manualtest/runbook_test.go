@@ -67,6 +67,7 @@ var scenarios = map[string]func(*scenario) []string{
 	"Applier loss":              (*scenario).prepareApplierLoss,
 	"Subscriber failover":       (*scenario).prepareSubscriberFailover,
 	"Publisher failover":        (*scenario).prepareFailover,
+	"Erased transactions":       (*scenario).eraseCommits,
 	"Asynchronous standbys":     (*scenario).stopAsynchronousStandby,
 	"Replacing a credential": func(s *scenario) []string {
 		s.top.Keys = topology.Keys{"credentials_directory": "credentials"}

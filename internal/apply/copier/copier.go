@@ -77,6 +77,8 @@ type Options struct {
 	PendingCopies []entry.PendingCopy
 	// IsDeparted has the publisher's OIDs of the retired tables that a prepared transaction may still write.
 	IsDeparted map[pg.OID]bool
+	// IsKeyedCopyRefused has the tables whose keyed copies have failed. Load adds to it.
+	IsKeyedCopyRefused map[schema.TableName]bool
 	// HasEntryFailed reports that the subscriber has rejected a Copy entry of these tables.
 	HasEntryFailed bool
 	GetAppliedLSN  func() pg.LSN
@@ -186,6 +188,9 @@ func (l *loader) waitToRetry(ctx context.Context, cause error) error {
 // runRound brings the tables that are not finished up to one new snapshot.
 func (l *loader) runRound(ctx context.Context) (*Result, error) {
 	stored, err := l.readStaging(ctx)
+	if err == nil {
+		err = l.dropKeyedStaging(ctx, stored)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -272,6 +277,7 @@ func (l *loader) fillTables(ctx context.Context, tables []*stagedTable, snapshot
 			l.finished[table.source.Name] = table
 		case protocol.HasCode(refusals[index], protocol.CodeNotRefreshable):
 			l.reportRestart(table.source.Name, refusals[index].Error())
+			l.IsKeyedCopyRefused[table.source.Name] = true
 			err = store.DropStaging(ctx, l.Conn, table.staging)
 		}
 	}

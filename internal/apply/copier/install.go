@@ -155,6 +155,9 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 	if err != nil {
 		return "", err
 	}
+	if table.isKeyed {
+		return getBlockSQL(""), nil
+	}
 	body := r.policy.StoreID.GetCopyRecordSQL(getRegclassSQL(table.source.Name), table.plan.IsFullyPublished)
 	if guard != nil && !table.isAdded() { // that table was empty, and no row of it is replaced
 		body += "EXECUTE " + pg.QuoteLiteral(guard.GetSQL()) + ";"
@@ -252,6 +255,8 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	table := r.tables[index]
 	var body string
 	switch {
+	case table.isKeyed:
+		return getBlockSQL(r.formatKeyedCopy(table, destination))
 	case table.preinstalled == nil:
 		body = r.formatFullInstallation(index, destination)
 	case !table.isAdded():
@@ -293,7 +298,7 @@ func (r *Result) formatFullInstallation(index int, destination *target.Table) st
 // from any that other sessions have inserted meanwhile. It is "" for a table with pending keys, whose rows have been compared.
 func (r *Result) GetRowCountCheckSQL(index int, destination *target.Table) string {
 	table := r.tables[index]
-	if table.preinstalled != nil {
+	if table.preinstalled != nil || table.isKeyed {
 		return ""
 	}
 	cause := failure.New(failure.CodeCopyRejected, "it would have another number of rows than the publisher's table, because a function, another table's copy "+

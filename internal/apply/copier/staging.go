@@ -51,6 +51,7 @@ type stagedTable struct {
 	// preinstalled is not nil if the current Copy entry has taken over work on the table. needsFullMerge then reports that all its keys are pending.
 	preinstalled   *preinstalledTable
 	needsFullMerge bool
+	isKeyed        bool // see rewind.go
 	// isReplacement reports that the staging table has the definition of destination, and gets its indexes.
 	isReplacement bool
 	// isSuccessor reports that the subscriber's rows are from another table of the publisher. GetClaimSQL sets it.
@@ -237,8 +238,8 @@ func (l *loader) reportRound(tables []*stagedTable) {
 		if table.staging != nil {
 			rowCount += table.staging.RowCount
 		}
-		for _, scan := range table.plan.Scans {
-			estimatedRowCount += scan.EstimatedRowCount
+		for index := 0; !table.isKeyed && index < len(table.plan.Scans); index++ {
+			estimatedRowCount += table.plan.Scans[index].EstimatedRowCount
 		}
 	}
 	l.Progress.startPhase(time.Now(), phase, schema.TableName{}, rowCount, estimatedRowCount)
@@ -291,6 +292,9 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, staging *
 	}
 	if table.isSuccessorOf(history) && table.trackedColumns == nil { // a table with other columns may take the name
 		table.trackedColumns = target.ListTrackedColumns(source, parseDefinition(plan), nil)
+	}
+	if table.isKeyed = l.canCopyKeys(table, history); table.isKeyed {
+		return nil
 	}
 	guard, err := l.Policy.selectGuard(ctx, l.Conn, destination, history, plan.IsFullyPublished)
 	// The condition would scan the uncommitted rows of a preinstallation in every pass.
@@ -394,6 +398,9 @@ func (l *loader) createStaging(ctx context.Context, table *stagedTable, snapshot
 		Name: fmt.Sprintf("copy_%d_%016x", l.Policy.StoreID, rand.Uint64()), Descriptor: table.plan.Descriptor, Fingerprint: table.getFingerprint(),
 		ScanIDs: table.listScanIDs(), SnapshotID: snapshotID, Ranges: splitScans(table.plan.Scans, rangeSize),
 	}
+	if table.isKeyed {
+		table.staging.Fingerprint, table.staging.Ranges = fingerprintKeyed, nil
+	}
 	name := table.staging.GetTableName().Quote()
 	var sql string
 	switch {
@@ -411,6 +418,9 @@ func (l *loader) createStaging(ctx context.Context, table *stagedTable, snapshot
 
 // createKeyTable does nothing unless a refresh is due.
 func (l *loader) createKeyTable(ctx context.Context, table *stagedTable, snapshotID protocol.SnapshotID) (err error) {
+	if table.isKeyed {
+		return l.createPendingKeys(ctx, table)
+	}
 	if table.keyColumns == nil || table.staging.SnapshotID == snapshotID || !table.plan.HasChanges {
 		return nil
 	}

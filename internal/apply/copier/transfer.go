@@ -25,6 +25,9 @@ type tableTransfer struct {
 
 func (t *tableTransfer) transferRows(ctx context.Context) error {
 	table := t.table
+	if table.isKeyed {
+		return t.runTransaction(ctx, func(w *worker) error { return t.loadKeys(ctx, w) })
+	}
 	if err := t.reuseRows(ctx); err != nil {
 		return err
 	}

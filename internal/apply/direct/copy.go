@@ -68,6 +68,8 @@ func (w *copyWriter) applyMessage(message entry.Message) error {
 	case w.claimedTables == nil:
 	case kind == entry.MessageCopyChanges:
 		return w.startCopyChanges()
+	case kind == entry.MessageErasedRows:
+		return w.applyErasedRows(message)
 	case kind == entry.MessageKeyChange:
 		return w.applyKeyChange(message)
 	case kind == entry.MessageCopyInstall:
@@ -210,12 +212,7 @@ func (w *copyWriter) applyKeyChange(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	w.stagingIDs = nil
-	index, source := w.Staged.FindSource(change.Table)
-	if source == nil {
-		return sessionerror.NewUnexpectedMessage("a key change of a table that is not copied")
-	}
-	table, err := w.claimTable(index, source)
+	index, table, err := w.claimStoredRows(change.Table)
 	if err != nil {
 		return err
 	}
@@ -230,6 +227,45 @@ func (w *copyWriter) applyKeyChange(message entry.Message) error {
 	}
 	w.writer.Conn.QueueMark()
 	return w.sendAndAwait(w.writer.Conn.Send)
+}
+
+func (w *copyWriter) applyErasedRows(message entry.Message) error {
+	rows, err := entry.ParseErasedRows(message)
+	if err != nil {
+		return err
+	}
+	var table *target.Table
+	var index int
+	var sql string
+	switch source := w.tables.GetSource(rows.Table); {
+	case source == nil:
+		return sessionerror.NewUnexpectedMessage("erased rows without a descriptor")
+	case rows.Action == entry.ErasedRevert:
+		if table, err = w.entry.GetTable(rows.Table); err == nil {
+			sql, err = w.Staged.GetRevertSQL(table, rows)
+		}
+	default:
+		if index, table, err = w.claimStoredRows(source.Name); err == nil {
+			sql, err = w.Staged.GetErasedRowSQL(index, table, rows)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	w.queueTableSQL(table, sql)
+	w.writer.Conn.QueueMark()
+	return w.sendAndAwait(w.writer.Conn.Send)
+}
+
+// claimStoredRows ends the changes of the staging tables, and returns the result of claimTable for a copied table.
+func (w *copyWriter) claimStoredRows(name schema.TableName) (index int, table *target.Table, err error) {
+	w.stagingIDs = nil
+	index, source := w.Staged.FindSource(name)
+	if source == nil {
+		return 0, nil, sessionerror.NewUnexpectedMessage("a change of the stored rows of a table that is not copied")
+	}
+	table, err = w.claimTable(index, source)
+	return index, table, err
 }
 
 // claimTable returns the subscriber's table for an element of copier.Result.ListSources. The first call queues the
@@ -387,8 +423,10 @@ func (w *copyWriter) finishCopy() error {
 		return err
 	}
 	for _, source := range w.Staged.ListSources() {
-		w.writer.Conn.ParseUnnamed(store.GetAcceptanceSQL(source.Name))
-		w.writer.Conn.QueueUnnamed()
+		if !w.Staged.IsKeyed(source.Name) {
+			w.writer.Conn.ParseUnnamed(store.GetAcceptanceSQL(source.Name))
+			w.writer.Conn.QueueUnnamed()
+		}
 	}
 	w.Store.ID.QueueConfirmationReset(w.writer.Conn)
 	w.Store.ID.QueueFormerColumnRemoval(w.writer.Conn)

@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -38,7 +39,7 @@ const (
 	copyRefreshing
 	// copyReloading brings all tables up to a new snapshot, so that no change since an earlier one can fail again.
 	copyReloading
-	// CopyPausing follows a copier.PauseError in any phase, and only changes the pending copies.
+	// CopyPausing follows a copier.PauseError in any phase or the failure of an entry.RewindRevert, and only changes the pending copies.
 	CopyPausing
 )
 
@@ -48,10 +49,11 @@ type CopyAttempt struct {
 	Phase    copyPhase
 	Staged   *copier.Result // of the last copier.Load that has succeeded
 	copyFallbacks
-	wasReloaded       bool             // after a failure that was not reported
-	wasSwitchRefused  bool             // by the relay
-	PausingTable      schema.TableName // in CopyPausing
-	lockConflictCount int              // see maxStagingConflictCount
+	wasReloaded        bool                      // after a failure that was not reported
+	wasSwitchRefused   bool                      // by the relay
+	PausingTable       schema.TableName          // in CopyPausing
+	lockConflictCount  int                       // see maxStagingConflictCount
+	isKeyedCopyRefused map[schema.TableName]bool // see copier.Options
 	// malformedValueCount is the number of restarts for isMalformedValue.
 	malformedValueCount int
 }
@@ -92,6 +94,8 @@ func (a *CopyAttempt) FinishSession(err error, hasReachedCopyEntry bool) error {
 	case protocol.HasCode(err, protocol.CodeCopyOutdated): // copier.Load counts these restarts
 		a.Phase = copyRepairing
 		return order.NewBoundedRestart("%v", err)
+	case a.fallBackToWholeCopy(err):
+		return order.NewBoundedRestart("%v", err)
 	case isStop && stop.IsCopy && a.addFallbacks(err):
 		return order.NewBoundedRestart("%v", err)
 	case isStop && stop.IsCopy && !a.wasReloaded:
@@ -104,6 +108,25 @@ func (a *CopyAttempt) FinishSession(err error, hasReachedCopyEntry bool) error {
 		a.Phase = copyRefreshing
 	}
 	return err
+}
+
+// fallBackToWholeCopy reports whether err is the failure of a table's entry.RewindMethod, and then selects entry.RewindWhole.
+func (a *CopyAttempt) fallBackToWholeCopy(err error) bool {
+	if !failure.HasCode(err, failure.CodeCopyRequired) {
+		return false
+	}
+	name := failure.FromError(err, failure.CodeCopyRequired).Table
+	_, copied := a.Staged.FindSource(name)
+	switch {
+	case a.Staged.IsKeyed(name):
+		a.isKeyedCopyRefused[name], a.Phase = true, copyRepairing
+	case copied == nil && slices.ContainsFunc(a.Settings.RewoundTables, func(table entry.RewoundTable) bool { return table.Table == name && table.Method == entry.RewindRevert }) &&
+		!slices.ContainsFunc(a.Settings.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name }):
+		a.PausingTable, a.Phase = name, CopyPausing
+	default:
+		return false
+	}
+	return true
 }
 
 // addFallbacks reports whether the rejection of a Copy entry has selected a new one.

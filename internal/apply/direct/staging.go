@@ -109,6 +109,7 @@ func (s *StagingLoader) StageTables(attempt *CopyAttempt) error {
 	if attempt.Phase == copyStarting {
 		s.StatusTracker.Copy.ForgetRestarts()
 		attempt.Phase = copyRefreshing
+		attempt.isKeyedCopyRefused = map[schema.TableName]bool{}
 	}
 	staged, err := copier.Load(s.Ctx, copier.Options{
 		Subscription: s.Subscription.Name, Client: s.Relay.GetClient(), Subscriber: s, Conn: conn, Logger: s.Logger, Progress: &s.StatusTracker.Copy,
@@ -117,7 +118,8 @@ func (s *StagingLoader) StageTables(attempt *CopyAttempt) error {
 			KeepsPartitions: s.Subscription.KeepsPartitions(), DropsTables: s.Subscription.GetSchemaChanges() == config.SchemaChangesAll,
 		},
 		Preinstaller: s.Preinstaller, PendingCopies: s.Settings.CopyTables, IsDeparted: s.IsDeparted, HasEntryFailed: attempt.hasEntryFailed,
-		GetAppliedLSN: s.StatusTracker.GetAppliedLSN, IsRejection: sessionerror.IsRejection,
+		IsKeyedCopyRefused: attempt.isKeyedCopyRefused,
+		GetAppliedLSN:      s.StatusTracker.GetAppliedLSN, IsRejection: sessionerror.IsRejection,
 		IsPaused:           s.Settings.IsPaused(),
 		MaxConnectionCount: min(s.MaxConnectionCount, cmp.Or(s.Subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
 		FollowsSchema:      s.Subscription.GetSchemaChanges() != config.SchemaChangesNone,

@@ -36,6 +36,8 @@ type Settings struct {
 	Preempted  []pg.LSN
 	Skipped    []SkippedPrepare
 	CopyTables []entry.PendingCopy
+	// RewoundTables is empty unless the stream is paused for the copy of a rewind.
+	RewoundTables []entry.RewoundTable
 }
 
 // Record is one row of pgfanout.positions.

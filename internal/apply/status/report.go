@@ -117,6 +117,8 @@ func (p *Tracker) describePause(status copier.Status) string {
 	getName := func(name schema.TableName) string { return sessionerror.ToUTF8(p.info.Encoding, name.String()) }
 	switch index := slices.IndexFunc(p.applied.CopyTables, entry.PendingCopy.IsPaused); {
 	case p.applied.Generation == 0:
+	case len(p.applied.RewoundTables) > 0:
+		return prefix + ", because the subscriber has erased transactions"
 	case index >= 0 && p.applied.CopyTables[index].Table == schema.TableName{}:
 		return prefix + ", because the change log no longer has a prepared transaction"
 	case index >= 0:

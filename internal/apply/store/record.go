@@ -45,6 +45,38 @@ func readCopiedTable(r *codec.Reader) entry.PendingCopy {
 	return entry.PendingCopy{Table: schema.ReadTableName(r)}
 }
 
+// settingsForm tells which fields of order.Settings a record has.
+type settingsForm uint8
+
+const (
+	settingsAbsent settingsForm = iota
+	settingsPlain
+	settingsExtended // from format version 5
+)
+
+func getSettingsForm(settings *order.Settings) settingsForm {
+	switch {
+	case settings == nil:
+		return settingsAbsent
+	case len(settings.RewoundTables) > 0:
+		return settingsExtended
+	default:
+		return settingsPlain
+	}
+}
+
+func appendExtendedSettings(dst []byte, settings *order.Settings) []byte {
+	return codec.AppendList(dst, settings.RewoundTables, func(dst []byte, table entry.RewoundTable) []byte {
+		return codec.AppendInteger(codec.AppendAnchor(schema.AppendTableName(dst, table.Table), table.Anchor), table.Method)
+	})
+}
+
+func readExtendedSettings(r *codec.Reader, settings *order.Settings) {
+	settings.RewoundTables = codec.ReadList(r, func(r *codec.Reader) entry.RewoundTable {
+		return entry.RewoundTable{Table: schema.ReadTableName(r), Anchor: r.ReadAnchor(), Method: codec.ReadInteger[entry.RewindMethod](r)}
+	})
+}
+
 // appendRecord starts with the position, which pgfanout.get_applied_lsn parses.
 func appendRecord(dst []byte, record *order.Record) []byte {
 	dst = codec.AppendList(codec.AppendPosition(dst, record.Position), record.Prepared, func(dst []byte, prepared order.Prepared) []byte {
@@ -53,11 +85,14 @@ func appendRecord(dst []byte, record *order.Record) []byte {
 	dst = codec.AppendList(dst, record.Verdicts, func(dst []byte, verdict order.Verdict) []byte {
 		return codec.AppendPosition(codec.AppendBool(codec.AppendInteger(dst, verdict.PrepareLSN), verdict.IsCommit), verdict.Position)
 	})
-	dst = codec.AppendBool(dst, record.Settings != nil)
+	dst = codec.AppendInteger(dst, getSettingsForm(record.Settings))
 	if settings := record.Settings; settings != nil {
 		dst = codec.AppendBool(codec.AppendBytes(codec.AppendInteger(dst, settings.Generation), settings.Encoding), settings.IsTwoPhase)
 		dst = codec.AppendList(dst, settings.PreparesToResend, codec.AppendInteger)
 		dst = codec.AppendList(dst, settings.CopyTables, appendCopiedTable)
+		if getSettingsForm(settings) == settingsExtended {
+			dst = appendExtendedSettings(dst, settings)
+		}
 	}
 	dst = codec.AppendAnchor(dst, record.Position.Anchor)
 	for _, verdict := range record.Verdicts {
@@ -96,7 +131,7 @@ func parseRecord(src []byte) (*order.Record, error) {
 	record.Verdicts = codec.ReadList(r, func(r *codec.Reader) order.Verdict {
 		return order.Verdict{PrepareLSN: codec.ReadInteger[pg.LSN](r), IsCommit: r.ReadBool(), Position: r.ReadPosition()}
 	})
-	if r.ReadBool() {
+	if form := codec.ReadInteger[settingsForm](r); form != settingsAbsent {
 		record.Settings = &order.Settings{
 			Generation: codec.ReadInteger[entry.Generation](r), Encoding: r.ReadString(), IsTwoPhase: r.ReadBool(),
 			PreparesToResend: codec.ReadList(r, codec.ReadInteger[pg.LSN]),
@@ -104,6 +139,9 @@ func parseRecord(src []byte) (*order.Record, error) {
 			CopyTables: codec.ReadList(r, func(r *codec.Reader) entry.PendingCopy {
 				return entry.PendingCopy{Table: schema.ReadTableName(r), LSN: record.Position.LSN}
 			}),
+		}
+		if form == settingsExtended {
+			readExtendedSettings(r, record.Settings)
 		}
 	}
 	if !r.HasInput() {

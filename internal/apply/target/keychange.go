@@ -48,19 +48,13 @@ func (t CopyGenerator) GetKeyChangeSQL(change entry.KeyChange, isForced bool, sa
 			return refusal
 		}
 		column := &t.Columns[index]
-		formatValue := func(text string) string {
-			if column.intermediateType == "" {
-				return pg.QuoteLiteral(text)
-			}
-			return "pg_catalog.concat(" + pg.QuoteLiteral(text) + "::" + column.intermediateType + ")::" + column.baseType
-		}
 		formatComparison := func(text string) string {
-			return " AND " + column.name + "::" + column.baseType + " " + column.equalityOperator + " " + formatValue(text) + "::" + column.storedType
+			return " AND " + column.name + "::" + column.baseType + " " + column.equalityOperator + " " + column.formatTextConversion(pg.QuoteLiteral(text)) + "::" + column.storedType
 		}
 		hasOldKey += formatComparison(value.Old)
 		hasNewKey += formatComparison(value.New)
 		if value.Old != value.New {
-			assignments = append(assignments, column.name+" = "+formatValue(value.New))
+			assignments = append(assignments, column.name+" = "+column.formatTextConversion(pg.QuoteLiteral(value.New)))
 		}
 	}
 	whereClause := cmp.Or(t.formatContextClause(), " WHERE true") + " AND " + change.Bound.FormatCondition("") + " AND "

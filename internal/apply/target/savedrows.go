@@ -22,6 +22,8 @@ const (
 	SaveOverwritten SaveCause = "overwritten"
 	// SaveUnpaired means that it has lost the values of unpublished columns, because its later version is unknown.
 	SaveUnpaired SaveCause = "unpaired"
+	// SaveErased means that a failover or a restore of the publisher has erased the commit which wrote it.
+	SaveErased SaveCause = "erased"
 )
 
 // RowTextSQL is the value that is saved for the row t. Unlike to_jsonb, it calls no cast of a column's type.

@@ -54,12 +54,16 @@ func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Tim
 	report := &Report{Time: now, Subscriptions: []Subscription{}}
 	slots := map[string]relaySlot{}
 	appliers := applierSet{}
+	canRewind := map[string]bool{}
 	var publisherLSN pg.LSN
 	for index, status := range statuses {
 		report.Relays = append(report.Relays, Relay{RelayStatus: status.Relay, Address: cfg.Relays[index].Address})
 		publisherLSN = max(publisherLSN, status.Relay.PublisherLSN)
 		for slotIndex := range status.Slots {
 			appliers.addSlot(&status.Slots[slotIndex])
+			if slot := &status.Slots[slotIndex]; slot.CanRewind {
+				canRewind[slot.Name] = true
+			}
 			if slot := (relaySlot{&status.Slots[slotIndex], &status.Relay, now.Add(-status.Relay.PrimaryCheckAge)}); slot.isBetterThan(slots[slot.Name]) {
 				slots[slot.Name] = slot
 			}
@@ -85,6 +89,10 @@ func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Tim
 	for index := range report.Subscriptions {
 		subscription := &report.Subscriptions[index]
 		subscription.NextSteps = subscription.listNextSteps()
+		if canRewind[subscription.Name] && subscription.State == protocol.StateLost {
+			subscription.NextSteps = slices.Insert(subscription.NextSteps, 0,
+				"pgfanout resync "+subscription.Name+" --rewind  # discards the erased transactions, and copies only the changed rows")
+		}
 		subscription.Appliers = appliers.listAppliers(subscription.Name)
 		subscription.Prepared = append([]protocol.PreparedTransaction{}, subscription.Prepared...)
 	}

@@ -8,7 +8,7 @@
 //	                   Reset |   +----> lost <-------+  MarkLost, PlanRetention
 //	                         +-----------+
 //
-// Reset applies to every state and is the only way out of lost.
+// Reset applies to every state. The only other way out of lost is Rewind, which leads to active.
 package slot
 
 import (
@@ -63,7 +63,11 @@ type LostError struct {
 }
 
 func (e *LostError) Error() string {
-	return fmt.Sprintf("slot %q is lost: %s; run `pgfanout resync %s`", e.Name, e.Reason, e.Name)
+	text := fmt.Sprintf("slot %q is lost: %s; run `pgfanout resync %s`", e.Name, e.Reason, e.Name)
+	if isErasure(e.Reason, e.LSN) {
+		text += ", or first try it with --rewind, which copies only the affected rows"
+	}
+	return text
 }
 
 // CheckGeneration returns a *LostError unless a subscriber of the given generation may use the slot.

@@ -124,17 +124,17 @@ var (
 
 // sendChangedRows performs step 3. All Delete messages precede the first Insert, so that no row meets an
 // outdated one in a unique index.
-func (r *rangeReader) sendChangedRows(ctx context.Context, keyColumns []int) error {
+func (r *rangeReader) sendChangedRows(ctx context.Context, keyColumns []int, isKeyed bool) error {
 	table := r.table.target.Table
 	identityColumns := r.table.listIdentityColumns()
-	if r.table.staged == nil || len(keyColumns) > len(identityColumns) ||
+	if isKeyed && r.table.erasedAnchor.LSN == 0 || !isKeyed && r.table.staged == nil || len(keyColumns) > len(identityColumns) ||
 		slices.ContainsFunc(keyColumns, func(index int) bool { return !slices.Contains(identityColumns, index) }) {
 		return protocol.NewError(protocol.CodeBlocked, "invalid range request: expected valid staged rows, and key_columns among %v", identityColumns)
 	}
 	extractor := &keyExtractor{table: table, columns: keyColumns, values: make([]entry.Value, len(table.Columns))}
 	changed := newKeySet(r.snapshot.connections.resources.temporaryDirectory, maxKeySetSize)
 	defer changed.close()
-	err := r.readChangedKeys(ctx, extractor, func(key entry.Tuple) error {
+	err := r.readChangedKeys(ctx, extractor, isKeyed, func(key entry.Tuple) error {
 		if r.table.isReloadCheaper(changed.spilledCount + int64(len(changed.keys))) {
 			return errTooManyChanges
 		}
@@ -154,8 +154,8 @@ func (r *rangeReader) sendChangedRows(ctx context.Context, keyColumns []int) err
 	return changed.visitChunks(maxLookupKeyCount, func(keys []string) error { return r.sendRowsByKey(ctx, extractor, keys) })
 }
 
-// readChangedKeys visits the old and the new key of each change between two snapshots.
-func (r *rangeReader) readChangedKeys(ctx context.Context, extractor *keyExtractor, visit func(entry.Tuple) error) error {
+// readChangedKeys visits the old and the new key of each change between two snapshots, or of those that a keyed copy needs.
+func (r *rangeReader) readChangedKeys(ctx context.Context, extractor *keyExtractor, isKeyed bool, visit func(entry.Tuple) error) error {
 	extractors := map[schema.TableID]*keyExtractor{} // a change lacks the columns that were added later
 	visitMessage := func(message entry.Message) error {
 		switch message.GetKind() {
@@ -182,6 +182,9 @@ func (r *rangeReader) readChangedKeys(ctx context.Context, extractor *keyExtract
 			}
 		}
 		return err
+	}
+	if isKeyed {
+		return r.readKeyedChanges(ctx, visitMessage)
 	}
 	s := r.snapshot
 	return s.planner.readMissingKeys(ctx, r.table.staged.snapshot, s.Plan.Snapshot.End.LSN, s.state, extractor.table.Name,

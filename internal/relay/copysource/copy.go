@@ -22,11 +22,14 @@ import (
 const maxEarlyPrepareSize = 8 << 20
 
 // switchWriter performs step 4.
-type switchWriter struct{ *copyPlanner }
+type switchWriter struct {
+	*copyPlanner
+	resources *CopyResources
+}
 
 // RunSwitch is stream.Run for a request with staged tables. Its last entry is the Copy entry.
-func RunSwitch(ctx context.Context, sender stream.Sender) error {
-	if err := (&switchWriter{newCopyPlanner(&sender)}).writeSwitch(ctx); err != nil {
+func RunSwitch(ctx context.Context, sender stream.Sender, resources *CopyResources) error {
+	if err := (&switchWriter{newCopyPlanner(&sender), resources}).writeSwitch(ctx); err != nil {
 		sender.ReportCorruption(err)
 		return err
 	}
@@ -98,10 +101,7 @@ func (w *switchWriter) readPresentPosition(ctx context.Context) (present pg.Posi
 // sendCopyEntry sends, in one entry: CopyStart, the entries that a held stream has skipped, CopyChanges,
 // the changes that the staged rows lack, the key changes that a held stream has skipped, and CopyInstall.
 func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, latest *protocol.CopySnapshot, end pg.Position) error {
-	anchor, err := w.Log.FindAnchor(ctx, end)
-	if err == nil && anchor.XID == entry.AnnouncementXID {
-		anchor, err = w.Log.FindAnchor(ctx, pg.Position{Timeline: anchor.Timeline, LSN: anchor.LSN - 1})
-	}
+	anchor, err := w.Log.FindSharedAnchor(ctx, end)
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,10 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, l
 	}
 	output := &stream.OutputBuffer{Next: w.Send, Messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), start)}
 	if w.IsPaused() && selected.excluded != nil {
-		if err = w.sendSkippedEntries(ctx, selected, end.LSN, output.Write); err != nil {
+		if err = w.revertErasedRows(ctx, selected, output.Write); err == nil {
+			err = w.sendSkippedEntries(ctx, selected, end.LSN, output.Write)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // A *ReadError would make the relay mark the slot as lost.
 func TestSnapshotBelowTheFloorLosesNoSlot(t *testing.T) {
 	sender := stream.Sender{Log: createLog(t), Publications: []string{"items"}}
-	writer := switchWriter{newCopyPlanner(&sender)}
+	writer := switchWriter{copyPlanner: newCopyPlanner(&sender)}
 	staged := protocol.StagedTables{Snapshot: protocol.CopySnapshot{OldestActiveLSN: sender.Log.GetFloor() - 1}}
 	discard := func([]byte) error { return nil }
 	if err := writer.sendMissingChanges(t.Context(), &staged, 150, &selection{state: itemState}, discard); err != nil {
@@ -25,7 +25,7 @@ func TestSnapshotBelowTheFloorLosesNoSlot(t *testing.T) {
 }
 
 func TestCopyListsPrepareBelowTheOldestActiveLSN(t *testing.T) {
-	writer := switchWriter{newCopyPlanner(&stream.Sender{Log: createLog(t), Publications: []string{"items"}, IsTwoPhase: true})}
+	writer := switchWriter{copyPlanner: newCopyPlanner(&stream.Sender{Log: createLog(t), Publications: []string{"items"}, IsTwoPhase: true})}
 	prepares, err := writer.listUnresolvedPrepares(t.Context(), &selection{state: itemState}, &protocol.CopySnapshot{OldestActiveLSN: 180}, 180)
 	if err != nil || len(prepares) != 1 || prepares[0].LSN != 130 {
 		t.Errorf("expected the Prepare entry at 130, actual %v, error %v", prepares, err)

@@ -21,8 +21,9 @@ import (
 // keys, and the tables whose keys cannot be followed. A second sends the changes, if there are any.
 func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, endLSN pg.LSN, next stream.MessageHandler) error {
 	tracker := newKeyTracker(selected, w.Staged)
-	if len(tracker.tables) == 0 {
-		return nil
+	hasUnknownErasures, err := w.sendErasedRows(ctx, selected, next)
+	if len(tracker.tables) == 0 || err != nil {
+		return err
 	}
 	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, hasNewRows: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}, lacksChanges: map[pg.OID]bool{}}
 	earlier, err := w.ReadState(ctx, w.Position)
@@ -31,6 +32,7 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 	}
 	for _, table := range tracker.tables {
 		table.findStoredNames(earlier)
+		table.isUnknown = hasUnknownErasures[table.target.Table.OID]
 		table.storesSlice = table.target.WereRowsPublished(earlier, w.Publications)
 	}
 	var slice *sliceHistory

@@ -36,7 +36,7 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 
 	reader := &rangeReader{snapshot: s, table: table, conn: conn, output: stream.OutputBuffer{Next: send}, beginLargeRow: beginLargeRow}
 	if len(request.KeyColumns) > 0 {
-		err = reader.sendChangedRows(ctx, request.KeyColumns)
+		err = reader.sendChangedRows(ctx, request.KeyColumns, request.IsKeyed)
 	} else {
 		err = reader.sendBlocks(ctx, request.Blocks)
 	}

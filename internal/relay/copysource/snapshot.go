@@ -190,11 +190,16 @@ func (s *Snapshot) planTables(ctx context.Context) error {
 	if err != nil {
 		return p.classifyCopyError(err)
 	}
+	erasedAnchors, err := p.listKeyedTables(ctx, selected.targets, end.LSN)
+	if err != nil {
+		return p.classifyCopyError(err)
+	}
 	s.Plan.Tables = make([]protocol.TablePlan, len(selected.targets))
 	tables := make([]copiedTable, len(selected.targets))
 	for index := range tables {
 		table := &tables[index]
 		table.target = &selected.targets[index]
+		table.erasedAnchor = erasedAnchors[table.target.Table.Name]
 		s.tables[table.target.Table.Name] = table
 		if s.Plan.Tables[index], err = s.planTable(ctx, table, comparison, staged[table.target.Table.Name]); err != nil {
 			return err
@@ -222,7 +227,7 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 	plan := protocol.TablePlan{
 		Descriptor: entry.AppendTable(nil, target.Table), Definition: entry.AppendSchemaChange(nil, []schema.TableChange{target.DescribeCopy()}),
 		IsFullyPublished: target.IsFullyPublished, IdentityColumns: table.listIdentityColumns(), IsFinished: isFinished,
-		HasRowFilter: target.CopyFilters != nil, OmitsDeletes: target.Actions&schema.ActionDelete == 0,
+		HasRowFilter: target.CopyFilters != nil, OmitsDeletes: target.Actions&schema.ActionDelete == 0, IsKeyed: table.erasedAnchor.LSN != 0 && staged == nil,
 	}
 	if plan.ExpressionHashes, err = s.readExpressionHashes(ctx, table); protocol.HasCode(err, protocol.CodeCopyOutdated) {
 		plan.IsFinished, plan.OutdatedReason = false, err.Error()

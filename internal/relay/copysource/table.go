@@ -21,6 +21,7 @@ type copiedTable struct {
 	scans             []tableScan
 	estimatedRowCount int64
 	staged            *snapshotComparison // nil unless the subscriber has staged rows that it can keep
+	erasedAnchor      pg.Anchor           // zero unless protocol.TablePlan.IsKeyed
 	isPreinstalled    bool                // see protocol.StagedTable
 }
 

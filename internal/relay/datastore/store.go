@@ -5,6 +5,7 @@
 //	log/              the change log, which is durable at least up to the checkpoint
 //	decoder/          the latest checkpoint of the decoder, and its spill files
 //	fallback/         copies of earlier checkpoints, from which the relay follows a standby that is behind
+//	erased/           the entries that a failover has erased; see package erasedlog
 //
 // The metadata file has the format of package statefile.
 package datastore
@@ -25,6 +26,8 @@ import (
 	"pgfanout/internal/decode"
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/relay/erasedlog"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/statefile"
 	"pgfanout/internal/relay/transfer"
@@ -51,6 +54,8 @@ type Options struct {
 // Store is a data directory. The getters, SaveOldestActiveLSN, CompleteAnnotations and OpenCheckpoint are safe for concurrent use;
 // all other methods must be called one at a time.
 type Store struct {
+	ErasedLogs *erasedlog.Set
+
 	options          Options
 	fallbackFailures *task.FailureLog
 	// hasErasedData is true if FollowPrimary has failed because the primary lacks decoded WAL.
@@ -74,6 +79,7 @@ type Store struct {
 // New reads the metadata and returns a closed store.
 func New(options Options) (*Store, error) {
 	s := &Store{options: options, fallbackFailures: task.NewFailureLog(options.Logger, "keep a fallback")}
+	s.ErasedLogs = erasedlog.NewSet(options.FS, s.getPath(erasedDirectory))
 	err := statefile.Load(options.FS, s.getPath(metadataFile), &s.metadata)
 	if errors.Is(err, statefile.ErrCorrupt) || options.HasPeer && errors.Is(err, syscall.EIO) {
 		options.Logger.Error("the relay's data must be rebuilt", "error", err)
@@ -129,7 +135,7 @@ func (s *Store) Open() error {
 	if err := s.startAnnotations(log); err != nil {
 		return err
 	}
-	if err := s.loadFallbacks(); err != nil {
+	if err := errors.Join(s.loadFallbacks(), s.ErasedLogs.Load()); err != nil {
 		return err
 	}
 	if err := s.restoreFallback(); err != nil {
@@ -191,6 +197,12 @@ func (s *Store) Clear(primary hosts.Primary, bootstrapID int64) error {
 	filesystem := s.options.FS
 	if err := transfer.FinishInstall(filesystem, s.options.Directory); err != nil {
 		return err
+	}
+	// The fork of an erased log is valid only for the history and the bootstrap that discardAfter has seen.
+	if !s.hasErasedData || s.GetMetadata().BootstrapID != bootstrapID {
+		if err := errors.Join(s.ErasedLogs.Load(), s.ErasedLogs.RemoveLogs(func(protocol.ErasedRange) bool { return true })); err != nil {
+			return err
+		}
 	}
 	if err := changelog.Destroy(filesystem, s.getPath(transfer.LogDirectory)); err != nil {
 		return err

@@ -17,6 +17,8 @@ import (
 // noFork is the fork of data that the primary's WAL contains entirely.
 const noFork pg.LSN = math.MaxUint64
 
+const erasedDirectory = "erased"
+
 // ErrRemovedWAL reports that the data cannot continue while the publisher lacks a segment.
 var ErrRemovedWAL = errors.New("the publisher has removed WAL that it needs, or descends from a later base backup")
 
@@ -115,6 +117,13 @@ func (s *Store) discardAfter(fork pg.Position) error {
 	usable := slices.DeleteFunc(s.GetCheckpoints(), isErased)
 	s.options.Logger.Warn("a failover or a restore erased WAL that the relay had decoded", "fork_lsn", fork.LSN, "log_end_lsn", s.GetLog().GetEnd().LSN)
 	s.Close()
+	if err := s.ErasedLogs.LowerForks(fork.LSN); err != nil {
+		return err
+	}
+	// The oldest active LSN precedes the Prepare entry of each erased verdict.
+	if err := s.ErasedLogs.Save(s.getPath(transfer.LogDirectory), s.GetOldestActiveAt(fork.LSN), fork.LSN); err != nil {
+		s.options.Logger.Warn("cannot keep the erased transactions, so this relay cannot serve `resync --rewind`", "error", err)
+	}
 	if len(usable) == 0 || floor > fork.LSN {
 		s.hasErasedData = true
 		return fmt.Errorf("%w: a failover or a restore of the publisher erased WAL that the relay had decoded, and it has no data from before", ErrUnusable)

@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/erasedlog"
 	"pgfanout/internal/relay/router"
 	"pgfanout/internal/relay/toast"
 )
@@ -41,6 +42,7 @@ type Sender struct {
 	Log              *changelog.Log
 	Relay            Relay
 	Router           *router.Router // may be nil
+	ErasedLogs       *erasedlog.Set
 	ToastValues      *toast.Values
 	Logger           *slog.Logger
 	Publications     []string // in the server encoding
@@ -61,6 +63,7 @@ type Sender struct {
 	PreparedLSNs     []pg.LSN // of the Prepare entries below Position whose verdicts are sent
 	TablePositions   []protocol.TablePosition
 	PendingCopies    []entry.PendingCopy
+	RewoundTables    []entry.RewoundTable // PendingCopies has each whose method is not entry.RewindRevert
 	Staged           []protocol.StagedTables
 	SkippedLSNs      []pg.LSN
 	SeparateLeaves   []entry.RemainingLeaf
