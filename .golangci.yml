@@ -82,6 +82,9 @@ linters:
           list-mode: lax
           allow: [pgfanout/internal/apply, pgfanout/internal/base, pgfanout/internal/config, pgfanout/internal/decode/wal, pgfanout/internal/format, pgfanout/internal/protocol]
           deny: [{ pkg: pgfanout/ }]
+        apply-hint:
+          files: ["**/internal/apply/hint/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/apply }]
         apply-sessionerror:
           files: ["**/internal/apply/sessionerror/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/connection }, { pkg: pgfanout/internal/apply/status }, { pkg: pgfanout/internal/apply/failover }, { pkg: pgfanout/internal/apply/tablecache }, { pkg: pgfanout/internal/apply/locks }, { pkg: pgfanout/internal/apply/alter }, { pkg: pgfanout/internal/apply/batch }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]

@@ -3,10 +3,15 @@ package apply_test
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"testing"
 
+	"pgfanout/internal/apply/hint"
+	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
+
+const consumeXIDsSQL = "DO $$ BEGIN FOR i IN 1..3000 LOOP PERFORM pg_current_xact_id(); COMMIT AND CHAIN; END LOOP; END $$"
 
 // blockPruning returns when the applier's statements scan backward, repeating updateSQL. The publisher must
 // have prepared a transaction with the GID held.
@@ -14,7 +19,7 @@ func blockPruning(t *testing.T, top *topology.Topology, updateSQL string) {
 	t.Helper()
 	subscriber := top.Subscribers[0]
 	subscriber.RequirePreparedGIDs(t, "held")
-	subscriber.MustExec(t, "DO $$ BEGIN FOR i IN 1..3000 LOOP PERFORM pg_current_xact_id(); COMMIT AND CHAIN; END LOOP; END $$")
+	subscriber.MustExec(t, consumeXIDsSQL)
 	waitForStatement(t, top, updateSQL, "DESC NULLS FIRST LIMIT 1)")
 }
 
@@ -81,24 +86,88 @@ func TestPartitionedRowsAreFoundWhilePruningIsBlocked(t *testing.T) {
 	top.RequireState(t, subscriber.Name, "conflict")
 }
 
-// A row with many versions makes its index scan slow, so that the applier keeps its TID as a hint.
-func TestStaleTIDHintsFindNoOtherRow(t *testing.T) {
-	top, subscriber := start(t, "CREATE TABLE dock (id int PRIMARY KEY, count int); CREATE TABLE held (id int PRIMARY KEY)", "")
-	top.Publisher.MustExec(t, "BEGIN; INSERT INTO held VALUES (0); PREPARE TRANSACTION 'held'")
-	top.Publisher.MustExec(t, "INSERT INTO dock VALUES (1, 0)")
-	const updateSQL = "UPDATE dock SET count = count + 1 WHERE id = 1"
-	blockPruning(t, top, updateSQL)
-	waitForStatement(t, top, updateSQL, "currtid2")
-	for _, tableRewriteSQL := range []string{
-		"INSERT INTO dock VALUES (1, 0)",                                // the hint is beyond the end of the table
-		"INSERT INTO dock SELECT g, 0 FROM generate_series(1, 20000) g", // the hint is the TID of another row
-	} {
-		top.RequireConverged(t)
-		subscriber.MustExec(t, "DO $$ BEGIN FOR i IN 1..2000 LOOP UPDATE dock SET count = count WHERE id = 1; END LOOP; END $$")
-		for _, sql := range []string{updateSQL, updateSQL, "TRUNCATE dock; " + tableRewriteSQL, updateSQL, updateSQL} {
-			top.Publisher.MustExec(t, sql)
-			top.RequireConverged(t)
+const dockOwnerSQL = "CREATE ROLE app; ALTER TABLE dock OWNER TO app"
+
+// waitUntilTrue runs publisherSQL, unless it is empty, before each evaluation of condition on the subscriber.
+func waitUntilTrue(t *testing.T, top *topology.Topology, publisherSQL, condition string) {
+	t.Helper()
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
+		if publisherSQL != "" {
+			top.Publisher.MustExec(t, publisherSQL)
 		}
+		if top.Subscribers[0].MustQueryText(t, "SELECT ("+condition+")::int::text") != "1" {
+			return fmt.Errorf("false condition: %s", condition)
+		}
+		return nil
+	}))
+}
+
+func TestHotRowsAreFoundByTID(t *testing.T) {
+	const table = "CREATE TABLE dock (id int PRIMARY KEY, count int); CREATE TABLE held (id int PRIMARY KEY);"
+	for name, subscriberSQL := range map[string]string{"superuser": "", "owner": dockOwnerSQL, "local column": "ALTER TABLE dock ADD note text"} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := start(t, table, table+subscriberSQL)
+			top.Publisher.MustExec(t, "BEGIN; INSERT INTO held VALUES (0); PREPARE TRANSACTION 'held'")
+			top.Publisher.MustExec(t, "INSERT INTO dock VALUES (1, 0), (2, 0)")
+			const updateSQL = "UPDATE dock SET count = count + 1 WHERE id <= 2"
+			subscriber.RequirePreparedGIDs(t, "held")
+			subscriber.MustExec(t, consumeXIDsSQL)
+			// The statistics count no scan for a row that is found by its hint.
+			waitUntilTrue(t, top, "DO $$ BEGIN FOR i IN 1..20 LOOP "+updateSQL+"; COMMIT; PERFORM pg_sleep(0.005); END LOOP; END $$", "SELECT n_tup_upd > idx_scan + 10 FROM pg_stat_user_tables WHERE relname = 'dock'")
+
+			for _, rewriteSQL := range []string{
+				"INSERT INTO dock SELECT g, 0 FROM generate_series(2000, 1, -1) g", // each hint is the TID of another row
+				"INSERT INTO dock VALUES (1, 0), (2, 0)",                           // each hint is beyond the end of the table
+			} {
+				for _, sql := range []string{"TRUNCATE dock; " + rewriteSQL, updateSQL, updateSQL, "UPDATE dock SET count = -1 WHERE id = 1"} {
+					top.Publisher.MustExec(t, sql)
+					top.RequireConverged(t)
+				}
+			}
+			requireNoReplay(t, subscriber)
+			subscriber.MustExec(t, "UPDATE dock SET id = 3 WHERE id = 2") // the hint leads to a visible row
+			top.Publisher.MustExec(t, updateSQL)
+			top.RequireState(t, subscriber.Name, "conflict")
+		})
 	}
+}
+
+func TestHintBitsAreSetBesideManyPreparedTransactions(t *testing.T) {
+	t.Parallel()
+	const table = "CREATE TABLE dock (id int PRIMARY KEY, count int) WITH (fillfactor = 30, autovacuum_enabled = false); CREATE TABLE held (id int PRIMARY KEY);"
+	top := topology.StartForTest(t, topology.Options{
+		Schema: table, PublisherSQL: "INSERT INTO dock SELECT g, 0 FROM generate_series(1, 50) g; CREATE PUBLICATION everything FOR ALL TABLES",
+		Subscriptions:     []topology.Subscription{{Name: "copy", Publications: []string{"everything"}, Schema: table + dockOwnerSQL + "; CREATE EXTENSION pageinspect"}},
+		SubscriberOptions: pgserver.Options{Settings: map[string]string{"max_prepared_transactions": strconv.Itoa(hint.MinPreparedCount + 10)}},
+	})
+	subscriber := top.Subscribers[0]
+	top.RequireConverged(t)
+	conn := subscriber.ConnectForTest(t)
+	for number := range hint.MinPreparedCount {
+		pgserver.MustExec(t, conn, fmt.Sprintf("BEGIN; PREPARE TRANSACTION 'local_%d'", number))
+	}
+	pgserver.MustExec(t, conn, consumeXIDsSQL)
+	waitForStatement(t, top, "INSERT INTO held SELECT count(*) FROM held; UPDATE held SET id = id WHERE id = 0", "currtid2")
+
+	top.Publisher.MustExec(t, "UPDATE dock SET count = 1 WHERE id <= 20; DELETE FROM dock WHERE id > 40")
+	// No query reads the rows meanwhile, which would also set the bits.
+	const hasFlag = "count(*) FILTER (WHERE '%s' = ANY (raw_flags))"
+	waitUntilTrue(t, top, "", fmt.Sprintf("SELECT "+hasFlag+" = 30 AND "+hasFlag+" = 70 FROM heap_page_items(get_raw_page('dock', 0)), heap_tuple_infomask_flags(t_infomask, t_infomask2)",
+		"HEAP_XMAX_COMMITTED", "HEAP_XMIN_COMMITTED"))
+	top.RequireConverged(t)
+}
+
+func TestVerdictFromEarlierSessionDelaysOnlyItsRows(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE locked (id int PRIMARY KEY, count int); CREATE TABLE held (LIKE locked INCLUDING ALL); CREATE TABLE other (LIKE locked INCLUDING ALL)", "")
+	top.Publisher.MustExec(t, "INSERT INTO locked VALUES (1, 0)")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO held VALUES (1, 0); PREPARE TRANSACTION 'held'")
+	top.RequireConverged(t)
+	blocker := subscriber.ConnectForTest(t)
+	pgserver.MustExec(t, blocker, "BEGIN; SELECT FROM locked FOR UPDATE")
+	commitBacklog(t, top, "UPDATE locked SET count = 1", "COMMIT PREPARED 'held'", "UPDATE held SET count = 1; INSERT INTO other SELECT g, 0 FROM generate_series(1, 50) g")
+	waitUntilTrue(t, top, "", "SELECT pg_relation_size('other') > 0")
+	subscriber.RequirePreparedGIDs(t, "held")
+	pgserver.MustExec(t, blocker, "COMMIT")
+	top.RequireConverged(t)
 	requireNoReplay(t, subscriber)
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"pgfanout/internal/apply/hint"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
@@ -35,5 +36,5 @@ func OpenWriter(t testing.TB, server *pgserver.Server, dsnSuffix string) *target
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &atomic.Bool{}, PlanSize: &atomic.Int64{}, LocalWrites: &target.LocalWriteDetector{}, HotRows: &target.HotRowDetector{}}
+	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &atomic.Bool{}, PlanSize: &atomic.Int64{}, LocalWrites: &target.LocalWriteDetector{}, Hints: &hint.Tracker{}}
 }

@@ -87,6 +87,7 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 			e.writer.FinishTransaction()
 		}
 	}
+	e.writer.QueueTIDReport()
 	return nil
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply/target"
+	"pgfanout/internal/apply/hint"
 	"pgfanout/internal/base/task"
 )
 
@@ -24,7 +24,7 @@ type Activity struct {
 	IsPruningBlocked atomic.Bool  // see target.Writer
 	HasRestorer      atomic.Bool  // whether an objectRestorer runs
 	Waiters          task.Demand  // the callers of pgfanout.wait_for_lsn
-	hotRows          target.HotRowDetector
+	Hints            hint.Tracker
 }
 
 // StagingActivity has the counts of activity for one writer of a copy. The other writers do not wait for it, so theirs would hide its silence.
@@ -53,8 +53,10 @@ const maxXminAge = 2000
 // CheckXminAge covers long queries and, through its own snapshot, prepared transactions.
 func (a *Activity) CheckXminAge(ctx context.Context, conn *pgx.Conn) error {
 	var age int32
-	err := conn.QueryRow(ctx, `SELECT max(pg_catalog.age(backend_xmin)) FROM pg_catalog.pg_stat_activity
-		WHERE datname = pg_catalog.current_database()`).Scan(&age)
+	var runningCount int // of the prepared and other transactions of all databases
+	err := conn.QueryRow(ctx, `SELECT max(pg_catalog.age(backend_xmin)), (SELECT count(*) FROM pg_catalog.pg_snapshot_xip(pg_catalog.pg_current_snapshot()))
+		FROM pg_catalog.pg_stat_activity WHERE datname = pg_catalog.current_database()`).Scan(&age, &runningCount)
 	a.IsPruningBlocked.Store(age > maxXminAge)
+	a.Hints.NeedsBits.Store(age > maxXminAge && runningCount >= hint.MinPreparedCount)
 	return err
 }

@@ -103,7 +103,7 @@ func (c *Connector) newWriter(conn *pgx.Conn) (writer *target.Writer, pid uint32
 	pipelineConn.OnProgress = func() { c.Activity.ResponseCount.Add(1) }
 	return &target.Writer{
 		Conn: pipelineConn, IsPruningBlocked: &c.Activity.IsPruningBlocked, PlanSize: &c.Activity.PlanSize, LocalWrites: c.LocalWrites,
-		HotRows: &c.Activity.hotRows, WrittenLeaves: c.WrittenLeaves,
+		Hints: &c.Activity.Hints, WrittenLeaves: c.WrittenLeaves,
 	}, pid, nil
 }
 

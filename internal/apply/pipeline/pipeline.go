@@ -53,12 +53,17 @@ type Conn struct {
 	IsPooled bool
 
 	socket         net.Conn
-	statementNames map[string]string // by SQL text
-	messageStart   int               // offset in Buffer of the message being built
-	statementCount int               // in the current sequence
-	queueDeferred  func()            // see Defer
+	messageStart   int    // offset in Buffer of the message being built
+	statementCount int    // in the current sequence
+	queueDeferred  func() // see Defer
 
-	errorHooks []func(*pgconn.PgError)
+	statements                           map[string]*preparedStatement // by SQL text
+	preparedCount                        int
+	scanCount, nextDeallocationScanCount int // see RecordStatementScan
+
+	totalStatementCount int64
+	results             resultHandlers
+	errorHooks          []func(*pgconn.PgError)
 
 	source         *pgx.Conn // set by NewShared
 	hasDeallocated bool      // the prepared statements of source no longer exist
@@ -78,7 +83,7 @@ func New(ctx context.Context, source *pgconn.PgConn, errorHooks ...func(*pgconn.
 	if err := source.SyncConn(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrConnection, err)
 	}
-	conn := &Conn{OnProgress: func() {}, socket: source.Conn(), errorHooks: errorHooks, statementNames: map[string]string{}, acknowledgments: make(chan struct{}, 4)}
+	conn := &Conn{OnProgress: func() {}, socket: source.Conn(), errorHooks: errorHooks, statements: map[string]*preparedStatement{}, acknowledgments: make(chan struct{}, 4)}
 	context.AfterFunc(ctx, func() { _ = conn.socket.Close() })
 	go func() {
 		conn.err = conn.receive(ctx, pgproto3.NewFrontend(conn.socket, nil))
@@ -99,6 +104,7 @@ func (c *Conn) runErrorHooks(err error) {
 
 func (c *Conn) receive(ctx context.Context, frontend *pgproto3.Frontend) error {
 	completedCount := 0
+	var totalCompletedCount int64
 	for {
 		message, err := frontend.Receive()
 		if err != nil {
@@ -107,6 +113,11 @@ func (c *Conn) receive(ctx context.Context, frontend *pgproto3.Frontend) error {
 		switch message := message.(type) {
 		case *pgproto3.CommandComplete:
 			completedCount++
+			totalCompletedCount++
+		case *pgproto3.DataRow:
+			if handleValue := c.results.takeHandler(totalCompletedCount); handleValue != nil && len(message.Values) > 0 {
+				handleValue(message.Values[0])
+			}
 		case *pgproto3.CloseComplete, *pgproto3.ReadyForQuery:
 			var resumeSignal *chan struct{}
 			if _, isSync := message.(*pgproto3.ReadyForQuery); isSync {
@@ -178,6 +189,7 @@ func (c *Conn) FinishStatement() {
 	c.FinishPortal()
 	c.appendMessage('E', "\x00\x00\x00\x00\x00")
 	c.statementCount++
+	c.totalStatementCount++
 }
 
 // AppendInt8 appends a bigint parameter.
@@ -201,12 +213,7 @@ func (c *Conn) Queue(sql string, parameters ...int64) {
 
 // Begin queues the start of a transaction.
 func (c *Conn) Begin() {
-	if len(c.statementNames) > maxStatementCount {
-		c.ParseUnnamed("DEALLOCATE ALL")
-		c.QueueUnnamed()
-		clear(c.statementNames)
-		c.hasDeallocated = true
-	}
+	c.deallocateStatements()
 	c.Queue("BEGIN")
 }
 

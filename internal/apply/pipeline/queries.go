@@ -31,7 +31,7 @@ func (c *Conn) RunQueries(ctx context.Context, run func(*pgx.Conn) error) error 
 	err := c.source.Ping(ctx)
 	if err == nil && c.hasDeallocated {
 		c.hasDeallocated = false
-		clear(c.statementNames)
+		clear(c.statements)
 		err = c.source.DeallocateAll(ctx)
 	}
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/hint"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/target"
@@ -36,6 +37,7 @@ type subscriber struct {
 	uniqueOrder plan.UniqueOrder
 
 	isPruningBlocked atomic.Bool
+	hints            hint.Tracker
 	writer           *target.Writer // nil after an error
 }
 
@@ -96,6 +98,8 @@ func (s *subscriber) applyTransactions(source *publisher, transactions ...[]chan
 	if s.writer == nil {
 		s.writer = targettest.OpenWriter(s.t, s.server, "search_path="+s.table.Source.Name.Namespace+",public")
 		s.writer.IsPruningBlocked = &s.isPruningBlocked
+		s.writer.Hints = &s.hints // which a rejected batch leaves stale
+		s.hints.NeedsBits.Store(true)
 	}
 	planner := plan.Planner{UniqueOrder: s.uniqueOrder}
 	for sequence := int64(1); len(transactions) > 0; sequence++ {
@@ -114,6 +118,7 @@ func (s *subscriber) applyTransactions(source *publisher, transactions ...[]chan
 			s.writer.FinishTransaction()
 			s.writer.Conn.Queue("COMMIT")
 		}
+		s.writer.QueueTIDReport()
 	}
 	s.writer.Conn.SendSync()
 	err := s.writer.Conn.Await()

@@ -69,6 +69,8 @@ func (t *Table) getTransportType(oid pg.OID) (pg.OID, string) {
 		return oid, "pg_catalog.text"
 	case datum.ByteaOID:
 		return oid, "pg_catalog.bytea"
+	case datum.TIDOID:
+		return oid, "pg_catalog.tid"
 	case datum.Int4OID:
 		return oid, "pg_catalog.int4"
 	}

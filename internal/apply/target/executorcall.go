@@ -64,6 +64,7 @@ func (w *Writer) addTriggerFiring(e *executor) bool {
 func (w *Writer) queueCall() {
 	call := w.call
 	w.call = executorCall{}
+	w.Conn.RecordStatementScan()
 	hasResult := "false"
 	if call.firesTriggers {
 		hasResult = "NULL"

@@ -81,6 +81,8 @@ func (t *Table) getArrayType(elementType pg.OID) pg.OID {
 		return datum.TextArrayOID
 	case datum.ByteaOID:
 		return datum.ByteaArrayOID
+	case datum.TIDOID:
+		return datum.TIDArrayOID
 	case datum.Int4OID:
 		return datum.Int4ArrayOID
 	}

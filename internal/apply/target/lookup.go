@@ -26,11 +26,11 @@ func (b *builder) getKeyCondition() string {
 	return strings.Join(conditions, " AND ")
 }
 
-// getBackwardCondition matches the same row as getKeyCondition, by a backward scan of the index of Key.
+// buildBackwardLookup returns an expression for the ctid of the row that getKeyCondition matches, by a backward scan of the index of Key.
 // No other index yields that order, whatever the statistics say. The scan visits the versions of a key from
 // the highest ctid, which is usually the newest, and stops at the visible one. The planner would drop a column
 // that equals a value from ORDER BY, but not one that is compared by ANY or by a range.
-func (b *builder) getBackwardCondition() string {
+func (b *builder) buildBackwardLookup() string {
 	var conditions, order []string
 	for position, index := range b.Key {
 		column := &b.Columns[index]
@@ -55,11 +55,16 @@ func (b *builder) getBackwardCondition() string {
 		}
 		order = append(order, "t."+column.name+direction)
 	}
-	lookup := fmt.Sprintf("SELECT t.ctid FROM %s t WHERE %s ORDER BY %s LIMIT 1", b.name, strings.Join(conditions, " AND "), strings.Join(order, ", "))
+	lookup := fmt.Sprintf("(SELECT t.ctid FROM %s t WHERE %s ORDER BY %s LIMIT 1)", b.name, strings.Join(conditions, " AND "), strings.Join(order, ", "))
 	if b.shape.usesHints {
-		lookup = b.buildHintedLookup(lookup)
+		return b.buildHintedLookup(lookup)
 	}
-	condition := "t.ctid = (" + lookup + ")"
+	return lookup
+}
+
+// getTIDCondition matches the same row as getKeyCondition, given the result of buildBackwardLookup.
+func (b *builder) getTIDCondition(tid string) string {
+	condition := "t.ctid = " + tid
 	switch {
 	case !b.shape.partition.isLeaf:
 		// Each partition has its own ctids. The key contains the partition key, and so selects one.
@@ -164,7 +169,7 @@ func (b *builder) getRowCondition() string {
 	case b.Key == nil:
 		return "(t.tableoid, t.ctid) = (" + b.buildKeylessLookup() + ")" + b.getPruningConditions()
 	case b.shape.isBackward:
-		return b.getBackwardCondition()
+		return b.getTIDCondition(b.buildBackwardLookup())
 	default:
 		return b.getKeyCondition()
 	}
@@ -189,6 +194,8 @@ func (b *builder) getMergeJoin() (source, condition string) {
 		return b.buildAdaptiveSource(), condition + b.getPruningConditions()
 	case b.Key == nil:
 		return b.buildSearchSource(), "t.ctid = m.tid AND t.tableoid = m.table_oid" + b.getPruningConditions()
+	case b.shape.reportsTIDs:
+		return b.buildReportingSource(b.buildBackwardLookup()), b.getTIDCondition("u.tid")
 	default:
 		return b.getSource(), b.getRowCondition()
 	}

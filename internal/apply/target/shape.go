@@ -10,8 +10,8 @@ import (
 const maxShapeCount = 10000
 
 // shape holds everything, besides the table, that determines the text of a statement. Its parameters are,
-// in order: the new columns, the old match columns, the mask of unchanged columns, and the time offset and
-// the tag of each row. Each is an array unless isSingleRow.
+// in order: the new columns, the old match columns, the mask of unchanged columns, and the time offset,
+// the tag and the hinted TID of each row. Each is an array unless isSingleRow.
 type shape struct {
 	partition           *partition // that the statement names
 	kinds               OperationKind
@@ -20,9 +20,10 @@ type shape struct {
 	hasOld              bool // the match columns have their own parameters
 	hasUnchanged        bool // a mask has one byte for each column, which is 1 if the row keeps its value
 	hasTimeOffset       bool // all Inserts have an Operation.TimeOffset
-	isBackward          bool // finds rows by getBackwardCondition
+	isBackward          bool // finds rows by buildBackwardLookup
 	isLocked            bool // an earlier statement has locked the rows
 	usesHints           bool // tries buildHintedLookup before the backward scan
+	reportsTIDs         bool // see buildReportingSource
 	mayMatchOwnRow      bool // see Operation
 	keepsDeferrableKeys bool // see Operation
 	isSubscripted       bool // reads the arrays by subscript instead of unnest

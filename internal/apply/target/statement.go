@@ -16,6 +16,7 @@ type builder struct {
 	newTexts              []string // by column; the parameter of each that isText
 	oldValues             []string // by column; only for match columns
 	mask, tag, timeOffset string
+	hintedTID             string
 }
 
 func newBuilder(t *Table, s *shape) *builder {
@@ -39,6 +40,9 @@ func newBuilder(t *Table, s *shape) *builder {
 	}
 	if t.needsTag(s) {
 		b.tag = b.addInput("pg_catalog.int4")
+	}
+	if s.usesHints {
+		b.hintedTID = b.addInput("pg_catalog.tid")
 	}
 	return b
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"pgfanout/internal/apply/hint"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
@@ -40,13 +41,16 @@ type Writer struct {
 	// PlanSize estimates the bytes that one backend needs for all statements of the writers that share it.
 	PlanSize      *atomic.Int64
 	LocalWrites   *LocalWriteDetector
-	HotRows       *HotRowDetector
+	Hints         *hint.Tracker
 	WrittenLeaves *WrittenLeaves // may be nil
 
 	plannerMode plannerMode
 	values      []entry.Value
 	inputs      []input
 	types       []pg.OID
+	keyHashes   []hint.KeyHash
+	hintedTIDs  []hint.TID
+	report      tidReport
 
 	call             executorCall
 	arrayPortalCount int64
@@ -172,8 +176,7 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	if s.kinds != Insert {
 		s.sizeClass = t.getSizeClass()
 		s.isBackward = w.scansBackward(t, &s)
-		s.usesHints = s.isBackward && s.partition.isLeaf && !s.isRowByRow && w.IsPruningBlocked.Load() && w.PlanSize.Load() < largePlanSize &&
-			w.HotRows.recordOperations(t, operations, w.values)
+		s.usesHints = w.shouldUseHints(t, &s, operations)
 	}
 	s.plannerMode = w.choosePlannerMode(t, &s, operations[0].IsPrepared)
 	w.setPlannerMode(s.plannerMode)
@@ -278,6 +281,9 @@ func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error
 		if err := w.appendOperation(t, &s, &operations[index]); err != nil {
 			return err
 		}
+	}
+	if s.usesHints {
+		w.addHintInput(t, &s, operations)
 	}
 	s.fetchesArrays = w.canFetchArrays(t, &s)
 	switch sql := t.getStatement(s, w.addPlanSize); {

@@ -62,5 +62,6 @@ const (
 const (
 	ByteaArrayOID pg.OID = 1001
 	Int4ArrayOID  pg.OID = 1007
+	TIDArrayOID   pg.OID = 1010
 	TextArrayOID  pg.OID = 1009
 )
