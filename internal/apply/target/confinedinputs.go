@@ -13,7 +13,7 @@ import (
 // literal cannot carry pass through a cursor, at the cost of planning the statement each time.
 
 // maxLiteralSize limits the memory of the backend, which needs about 18 times the size of literals with many quotes.
-const maxLiteralSize = 8 << 20
+const maxLiteralSize = 64 << 10
 
 // parameterCursorBlock runs the statement %[1]s with the fields %[2]s of the cursor's row.
 const parameterCursorBlock = `DECLARE source pg_catalog.refcursor := 'pgfanout_parameters'; parameters record;
