@@ -3,6 +3,9 @@ package apply_test
 import (
 	"context"
 	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -36,13 +39,13 @@ func TestLargeTransactionIsWrittenAheadOfItsCommit(t *testing.T) {
 		{name: "local lock", localSQL: "BEGIN; LOCK item; COMMIT", endSQL: "COMMIT"},
 		{name: "relay killed", killed: top.Relays[0].Daemon, endSQL: "INSERT INTO item SELECT generate_series(-999, -1); COMMIT"},
 		{name: "applier killed", killed: subscriber.Applier, endSQL: "COMMIT"},
-		{name: "prepare", endSQL: "PREPARE TRANSACTION 'large'"},
+		{name: "prepare", endSQL: "PREPARE TRANSACTION 'large'", isContinued: true},
 	} {
 		t.Log(test.name)
 		top.Publisher.MustExec(t, "TRUNCATE item; INSERT INTO item VALUES (0)")
 		top.RequireConverged(t)
 		pgserver.MustExec(t, large, "BEGIN; SAVEPOINT s; "+fmt.Sprintf(writeSQL, "x"))
-		waitForItemSize(t, subscriber)
+		waitForTableSize(t, subscriber, "item", 10e6)
 		if test.killed != nil {
 			test.killed.Kill()
 			topology.RequireNoError(t, test.killed.Start())
@@ -78,18 +81,83 @@ func TestRowsAreWrittenAheadOnlyAfterEarlierCommits(t *testing.T) {
 	large := top.Publisher.ConnectForTest(t)
 	pgserver.MustExec(t, large, "BEGIN; UPDATE item SET body = repeat('x', 4000); SELECT pg_sleep(1)")
 	pgserver.MustExec(t, local, "COMMIT")
-	waitForItemSize(t, subscriber)
+	waitForTableSize(t, subscriber, "item", 10e6)
 	pgserver.MustExec(t, large, "COMMIT")
 	top.RequireConverged(t)
 }
 
-// waitForItemSize waits until the table item has 10 MB, including uncommitted rows.
-func waitForItemSize(t *testing.T, subscriber *topology.Subscriber) {
+// waitForTableSize waits until a table has size bytes, including uncommitted rows.
+func waitForTableSize(t *testing.T, subscriber *topology.Subscriber, table string, size int64) {
 	t.Helper()
 	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
-		_, err := topology.QueryValue[bool](ctx, subscriber.GetDSN(), "SELECT true WHERE pg_relation_size('item') > 10e6")
+		_, err := topology.QueryValue[bool](ctx, subscriber.GetDSN(), "SELECT true WHERE pg_relation_size($1::text) > $2", table, size)
 		return err
 	}))
+}
+
+// listOmittedRowCounts returns, for each transaction that has continued a preview, the number of rows that the relay has sent only once.
+func listOmittedRowCounts(subscriber *topology.Subscriber) (counts []int) {
+	for _, match := range regexp.MustCompile(`omitted_row_count\D+(\d+)`).FindAllStringSubmatch(subscriber.Applier.ReadLog(), -1) {
+		count, _ := strconv.Atoi(match[1])
+		counts = append(counts, count)
+	}
+	return counts
+}
+
+// startWideItems returns a topology with the table item of an ordinary owner, and the statement that inserts 64 MB from a given id.
+// That is more than the buffers of a stream hold.
+func startWideItems(t *testing.T) (top *topology.Topology, formatInsert func(firstID int) string) {
+	top = topology.StartForTest(t, topology.Options{
+		Schema: `CREATE TABLE item (id int PRIMARY KEY, body text); ALTER TABLE item ALTER body SET STORAGE PLAIN;
+			CREATE TABLE tag (name text); ALTER TABLE tag REPLICA IDENTITY FULL; CREATE ROLE app; ALTER TABLE item OWNER TO app`,
+		PublisherSQL:  "INSERT INTO tag VALUES ('twice'); CREATE PUBLICATION items FOR TABLE item, tag",
+		Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"items"}}},
+	})
+	top.RequireConverged(t)
+	return top, func(firstID int) string {
+		return fmt.Sprintf("INSERT INTO item SELECT n, repeat('x', 8000) FROM generate_series(%d, %[1]d + 7999) n", firstID)
+	}
+}
+
+func TestConcurrentTransactionsAreSentAndWrittenOnce(t *testing.T) {
+	t.Parallel()
+	top, formatInsert := startWideItems(t)
+	subscriber := top.Subscribers[0]
+	committed, prepared := top.Publisher.ConnectForTest(t), top.Publisher.ConnectForTest(t)
+	pgserver.MustExec(t, committed, "BEGIN; "+formatInsert(0))
+	pgserver.MustExec(t, prepared, "BEGIN; INSERT INTO tag VALUES ('twice'); "+formatInsert(10_000))
+	waitForTableSize(t, subscriber, "item", 105e6)
+	pgserver.MustExec(t, prepared, "DELETE FROM tag WHERE ctid = '(0,2)'; PREPARE TRANSACTION 'large'")
+	pgserver.MustExec(t, committed, "COMMIT")
+	top.Publisher.MustExec(t, "DELETE FROM tag") // the prepared transaction has deleted its own row, and must not lock this one
+	top.RequireConverged(t)
+	subscriber.RequirePreparedGIDs(t, "large")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'large'")
+	top.RequireConverged(t)
+	if actual := listOmittedRowCounts(subscriber); len(actual) != 2 || slices.Min(actual) == 0 {
+		t.Errorf("expected two continued transactions with omitted rows, actual row counts %v", actual)
+	}
+	if subscriber.MustQueryText(t, "SELECT (pg_relation_size('item') < 140e6)::text") != "true" {
+		t.Error("expected each row to be written once")
+	}
+}
+
+// The first blocks have the same rows under both publications, so only the relay can notice the difference.
+func TestBlocksAreSentAgainAfterPublicationChanges(t *testing.T) {
+	t.Parallel()
+	top, formatInsert := startWideItems(t)
+	subscriber := top.Subscribers[0]
+	large := top.Publisher.ConnectForTest(t)
+	pgserver.MustExec(t, large, "BEGIN; "+formatInsert(0)+"; UPDATE item SET body = 'updated' WHERE id < 10;"+
+		"INSERT INTO item SELECT n, repeat('x', 8000) FROM generate_series(10000, 12000) n")
+	waitForTableSize(t, subscriber, "item", 67e6)
+	top.Publisher.MustExec(t, "ALTER PUBLICATION items SET (publish = 'insert')")
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	pgserver.MustExec(t, large, "COMMIT")
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	if actual := subscriber.MustQueryText(t, "SELECT count(*) || ' ' || count(*) FILTER (WHERE body = 'updated') FROM item"); actual != "10001 0" {
+		t.Errorf("number of rows and of updated rows: expected 10001 0, actual %s", actual)
+	}
 }
 
 // A default or a trigger must observe a transaction that started after the preceding commit.
@@ -109,7 +177,7 @@ func TestSubscriberCodeDoesNotRunInTransactionWrittenAhead(t *testing.T) {
 		top.Publisher.MustExec(t, "TRUNCATE item")
 		top.RequireConverged(t)
 		pgserver.MustExec(t, large, "BEGIN; INSERT INTO item SELECT n, repeat('x', 4000) FROM generate_series(1, 5000) n")
-		waitForItemSize(t, subscriber)
+		waitForTableSize(t, subscriber, "item", 10e6)
 		top.Publisher.MustExec(t, "INSERT INTO job VALUES ($1)", index)
 		top.RequireConverged(t)
 		pgserver.MustExec(t, large, endSQL+"; COMMIT")

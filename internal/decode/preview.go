@@ -22,6 +22,7 @@ type Preview struct {
 	blocks       []PreviewBlock
 	writtenCount int // of the blocks in the file
 	isAborted    bool
+	file         entry.RowFile // zero until the transaction's entry has the file
 }
 
 // PreviewBlock is a block of a Preview's file.
@@ -36,6 +37,13 @@ func (p *Preview) GetBlocks() (_ []PreviewBlock, isAborted bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.blocks[:min(len(p.blocks), p.writtenCount)], p.isAborted
+}
+
+// HasFile reports whether an entry has received the preview's file as id.
+func (p *Preview) HasFile(id entry.RowFile) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.file == id
 }
 
 // update does nothing if p is nil.

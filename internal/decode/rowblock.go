@@ -203,6 +203,7 @@ func (w *rowFileWriter) linkRowFile(file *spillFile, id entry.RowFile) error {
 	if err := w.compressor.writeBlocks(0); err != nil {
 		return err
 	}
+	file.preview.update(func() { file.preview.file = id })
 	return w.rowFileStore.LinkRowFile(id, file.path, file.size)
 }
 

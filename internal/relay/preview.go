@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxPreviewStreamCount bounds the memory of previews, which is about 1 MiB for each stream.
-	maxPreviewStreamCount = 32
+	maxPreviewStreamCount = 64
 	maxPreviewXIDCount    = 8
 )
 
@@ -71,6 +71,20 @@ func (s *server) newPreviewHandler() handler {
 		})
 		return nil
 	}
+}
+
+func (s *server) handleWrittenBlocks(writer http.ResponseWriter, request *http.Request, sender caller) error {
+	var blocks protocol.WrittenBlocks
+	if err := sender.readSlotRequest(request, maxSmallRequestSize, &blocks, &blocks.Subscription); err != nil {
+		return err
+	}
+	active := s.streams.findStream(blocks.Subscription)
+	if active == nil || active.options.Load() == nil {
+		return errNoPreview
+	}
+	active.options.Load().Previews.SetWrittenBlocks(blocks)
+	protocol.WriteResponse(writer, struct{}{}, nil)
+	return nil
 }
 
 // cancelAtEnd cancels output with cause when the stream ends, unless ctx ends first.

@@ -56,6 +56,7 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathCopySnapshot: s.handleSnapshot,
 		"POST " + protocol.PathCopyRange:    s.handleRange,
 		"POST " + protocol.PathPreview:      s.newPreviewHandler(),
+		"POST " + protocol.PathWrittenRows:  s.handleWrittenBlocks,
 		"POST " + protocol.PathLog:          s.handleLog,
 		"POST " + protocol.PathReport:       s.handleReport,
 		"POST " + protocol.PathResetSlot:    s.handleReset,

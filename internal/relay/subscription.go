@@ -72,7 +72,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 		return s.health.newNotReadyError()
 	}
 	options, err := opened.buildOptions()
-	options.Send = output.SendMessages
+	options.Send, options.Previews = output.SendMessages, &stream.PreviewHistory{}
 	if err == nil {
 		err = cmp.Or(s.supervisor.checkPreferredRelay(subscription.Name), opened.checkErasedLogs())
 	}

@@ -44,7 +44,7 @@ type Applier struct {
 func (d *Applier) WriteChanges(next order.Entry) error {
 	d.HasReachedCopyEntry = d.HasReachedCopyEntry || next.Header.Kind == entry.Copy
 	d.current = d.newEntryWriter(next, d.OpenWriter)
-	d.current.speculation = d.Speculator.takeSpeculation(next)
+	d.current.speculation = d.Speculator.takeSpeculation(next, len(d.Buffer.Stream.Omissions.Pending) > 0)
 	d.hasDDL = false
 	return d.runStep(func(w *entryWriter) error {
 		if err := d.writeMessages(w, next); err != nil {
@@ -75,7 +75,12 @@ func (d *Applier) PrepareChanges() error {
 
 func (d *Applier) finishEntry(step func(*entryWriter) error) error {
 	defer func() { d.current = nil }()
-	return d.runStep(step)
+	err := d.runStep(step)
+	if continued := d.current.speculation; continued != nil && err == nil {
+		d.Logger.Info("applied a transaction that was written ahead of its commit",
+			"lsn", d.current.header.LSN, "row_count", continued.rows.written.count, "omitted_row_count", continued.rows.omittedCount)
+	}
+	return err
 }
 
 // runStep runs a part of the current entry, and returns the error with which the session ends.

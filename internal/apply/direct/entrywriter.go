@@ -39,6 +39,9 @@ type entryWriter struct {
 
 func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error {
 	kind := message.GetKind()
+	if kind == entry.MessagePreviewBlock {
+		return w.speculation.matchBlock(message)
+	}
 	if w.speculation != nil && !kind.IsRow() {
 		return errSpeculationUnusable
 	}

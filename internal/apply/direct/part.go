@@ -70,7 +70,8 @@ func (w *partWriter) continueWrites(writer *target.Writer) {
 // addOperation adds a change to the part. INSERTs into one table at its start need no planning.
 func (w *partWriter) addOperation(table *target.Table, operation target.Operation) error {
 	if w.speculation.isPending() {
-		return w.speculation.omitOperation(getModelID(table), &operation)
+		w.recordUnplannedRow(table)
+		return w.speculation.rows.matchOperation(getModelID(table), &operation)
 	}
 	if w.speculation != nil && runsSubscriberCode(table, &operation) {
 		return errSpeculationUnusable
@@ -84,13 +85,20 @@ func (w *partWriter) addOperation(table *target.Table, operation target.Operatio
 	}
 	inserts := &w.leadingInserts
 	if operation.Kind != target.Insert || w.isRowByRow || table.IsSequential || w.part.GetOperationCount() > 0 ||
-		table.Key == nil && w.header.Kind == entry.Prepare || // see target.Operation.MayMatchOwnRow
 		len(inserts.Operations) > 0 && inserts.Table != table {
 		return w.partPlanner.Add(w.part, table, operation)
 	}
+	w.recordUnplannedRow(table)
 	inserts.Table = table
 	inserts.Operations = append(inserts.Operations, operation)
 	return nil
+}
+
+// recordUnplannedRow keeps a prepared transaction from locking more rows than on the publisher; see target.Operation.MayMatchOwnRow.
+func (w *partWriter) recordUnplannedRow(table *target.Table) {
+	if w.header.Kind == entry.Prepare {
+		w.partPlanner.AddWrittenTable(table)
+	}
 }
 
 // countChange follows addOperation, and sends the part if it is full.

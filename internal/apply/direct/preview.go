@@ -26,12 +26,15 @@ const (
 	speculationCheckInterval = 100 * time.Millisecond
 	// speculationIdleTimeout limits the time for which a transaction that receives no rows prevents pruning.
 	speculationIdleTimeout = 30 * time.Second
-	isBlockingSQL          = "SELECT EXISTS (SELECT FROM pg_catalog.pg_locks WHERE CASE WHEN NOT granted THEN pg_catalog.pg_blocking_pids(pid) && $1::int4[] END)"
+	// isBlockingSQL ignores the locks that a backend holds only while it extends a relation or cleans up a GIN index.
+	isBlockingSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_locks
+		WHERE CASE WHEN NOT granted AND locktype NOT IN ('extend', 'page') THEN pg_catalog.pg_blocking_pids(pid) && $1::int4[] END)`
 )
 
 var (
 	errSpeculationIdle     = errors.New("the transaction has received no rows for " + speculationIdleTimeout.String())
 	errSpeculationBlocking = errors.New("another backend waits for the transaction")
+	errSpeculationExists   = errors.New("the transaction is being written")
 	// errPreviewStopped ends the writes of a transaction that remains usable.
 	errPreviewStopped = errors.New("the remaining rows are left to the entry")
 )
@@ -42,7 +45,9 @@ type previewWriter struct {
 	connector     connection.Connector
 	statusTracker *status.Tracker
 	parts         *partWriter
+	relay         *status.RelayClient
 	sources       map[schema.TableID]*schema.Table
+	tables        map[schema.TableID]*target.Table
 	// abandon rolls back the transaction unless its entry has taken it.
 	abandon   func(cause error)
 	idleTimer *time.Timer
@@ -56,28 +61,37 @@ type previewWriter struct {
 func (s *Speculator) runSpeculation(xid pg.XID) error {
 	ctx, disconnect := context.WithCancelCause(s.Connector.Ctx)
 	writeCtx, stopWriting := context.WithCancel(ctx)
-	current := &speculation{xid: xid, ctx: ctx, disconnect: disconnect, stopWriting: stopWriting, stopped: make(chan struct{}), tables: map[schema.TableID]*target.Table{}}
+	defer disconnect(nil)
+	current := &speculation{
+		request: protocol.PreviewRequest{Subscription: s.Connector.Subscription.Name, XID: xid},
+		ctx:     ctx, disconnect: disconnect, stopWriting: stopWriting, stopped: make(chan struct{}),
+	}
+	if _, exists := s.open.LoadOrStore(xid, current); exists {
+		return errSpeculationExists
+	}
 	w := &previewWriter{
-		speculation: current, connector: *s.Connector, statusTracker: s.StatusTracker, sources: map[schema.TableID]*schema.Table{},
-		parts: newPartWriter(&entry.Header{Kind: entry.Commit}, &current.activity),
+		speculation: current, connector: *s.Connector, statusTracker: s.StatusTracker, relay: s.Relay,
+		sources: map[schema.TableID]*schema.Table{}, tables: map[schema.TableID]*target.Table{},
+		parts: newPartWriter(&entry.Header{Kind: entry.Prepare}, &current.activity), // the entry can be one
 	}
 	w.connector.Ctx = ctx
 	w.connector.Activity = &current.activity
 	w.abandon = func(cause error) {
-		if s.current.CompareAndSwap(current, nil) {
+		if s.open.CompareAndDelete(xid, current) {
 			disconnect(cause)
 		}
 	}
 	w.idleTimer = time.AfterFunc(speculationIdleTimeout, func() { w.abandon(errSpeculationIdle) })
 	defer w.idleTimer.Stop()
-	s.current.Store(current)
 
-	stream, err := s.Relay.GetClient().OpenPreview(writeCtx, protocol.PreviewRequest{Subscription: s.Connector.Subscription.Name, XID: xid})
+	err := w.waitForManyRows(writeCtx)
 	if err == nil {
-		err = w.writeStream(writeCtx, stream)
-		stream.Close()
+		err = w.readPreview(writeCtx, func(messages []byte) (isComplete bool, err error) {
+			w.idleTimer.Reset(speculationIdleTimeout)
+			return false, entry.ForEachMessage(messages, func(message entry.Message) error { return w.writeMessage(writeCtx, message) })
+		})
 	}
-	if errors.Is(err, errPreviewStopped) && current.written.count > 0 {
+	if errors.Is(err, errPreviewStopped) && current.rows.written.count > 0 {
 		err = w.parts.finishWrites(func(conn *pipeline.Conn) { conn.Queue("SET LOCAL lock_timeout = 0") })
 	}
 	if err == nil {
@@ -94,28 +108,36 @@ func (s *Speculator) runSpeculation(xid pg.XID) error {
 	return context.Cause(ctx)
 }
 
-// writeStream opens the transaction once the rows are too many for a batch.
-func (w *previewWriter) writeStream(ctx context.Context, stream *protocol.Stream) error {
-	var buffers [][]byte
-	for receivedSize := 0; ; {
-		messages, err := stream.Receive()
-		if ctx.Err() != nil {
-			return errPreviewStopped
-		} else if err != nil {
-			return err
-		}
-		buffers = append(buffers, messages)
-		if receivedSize += len(messages); receivedSize <= batch.MaxBufferedSize {
-			continue
-		}
-		for _, messages := range buffers {
-			if err := entry.ForEachMessage(messages, func(message entry.Message) error { return w.writeMessage(ctx, message) }); err != nil {
-				return err
+// waitForManyRows returns when the rows are too many for a batch, which cannot continue a transaction. It keeps none of them.
+func (w *previewWriter) waitForManyRows(ctx context.Context) error {
+	receivedSize := 0
+	return w.readPreview(ctx, func(messages []byte) (isComplete bool, err error) {
+		err = entry.ForEachMessage(messages, func(message entry.Message) error {
+			if message.GetKind().IsRow() {
+				receivedSize += len(message)
 			}
-		}
-		buffers = nil
-		w.idleTimer.Reset(speculationIdleTimeout)
+			return nil
+		})
+		return receivedSize > batch.MaxBufferedSize, err
+	})
+}
+
+// readPreview passes the preview to handleBuffer, from its first block.
+func (w *previewWriter) readPreview(ctx context.Context, handleBuffer func(messages []byte) (isComplete bool, err error)) error {
+	stream, err := w.relay.GetClient().OpenPreview(ctx, w.request)
+	if err != nil {
+		return err
 	}
+	defer stream.Close()
+	for isComplete := false; !isComplete && err == nil; {
+		var messages []byte
+		if messages, err = stream.Receive(); ctx.Err() != nil {
+			return errPreviewStopped
+		} else if err == nil {
+			isComplete, err = handleBuffer(messages)
+		}
+	}
+	return err
 }
 
 func (w *previewWriter) writeMessage(ctx context.Context, message entry.Message) error {
@@ -132,6 +154,10 @@ func (w *previewWriter) writeMessage(ctx context.Context, message entry.Message)
 		if err == nil {
 			w.sources[source.ID] = source
 		}
+		return err
+	case kind == entry.MessagePreviewBlock:
+		index, err := entry.ParsePreviewBlock(message)
+		w.rows.finishBlock(index)
 		return err
 	case kind == entry.MessageEnd:
 		return nil
@@ -204,7 +230,7 @@ func (w *previewWriter) writeRow(message entry.Message) error {
 	if table.IsSequential || table.IsolatedKinds|table.BarrierKinds != 0 || table.Key == nil && operation.Kind != target.Insert {
 		return errPreviewStopped
 	}
-	w.written.addOperation(getModelID(table), &operation)
+	w.rows.written.addOperation(getModelID(table), &operation)
 	if err := w.parts.addOperation(table, operation); err != nil {
 		return err
 	}
@@ -224,6 +250,7 @@ func (w *previewWriter) GetTable(id schema.TableID) (*target.Table, error) {
 			return nil, errPreviewStopped
 		}
 	}
+	w.rows.hasNewTable = true
 	err := w.useConnection(func(ctx context.Context) (err error) {
 		w.tables[id], err = target.Load(ctx, w.conn, w.sources[id])
 		return err

@@ -1,13 +1,14 @@
 package direct
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
-	"hash/maphash"
 	"log/slog"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/order"
@@ -15,34 +16,43 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
 )
 
-// Speculator writes the first rows of a large transaction while that is open on the publisher, so that the
-// commits after it wait only for the rest (journal/decisions/large-transactions.md).
+const (
+	// maxSpeculationCount limits the memory and the connections of the transactions that are written at the same time.
+	maxSpeculationCount = 8
+	// workersPerSpeculation keeps their connections, two for each, below half of those of the session's workers.
+	workersPerSpeculation = 4
+)
+
+// Speculator writes the first rows of large transactions while those are open on the publisher, so that the
+// commits after them wait only for the rest (journal/decisions/large-transactions.md).
 //
-//  1. It writes the rows of the relay's preview in a subscriber transaction of its own, each after the commits
+//  1. It writes the rows of each of the relay's previews in a subscriber transaction of its own, each after the commits
 //     that precede the row in WAL. The publisher's row locks keep later commits from changing the same rows.
 //  2. If any backend waits for that transaction nevertheless, or anything fails, it is rolled back, and the
 //     entry is applied like any other.
-//  3. The entry takes over the transaction at its position in commit order. It omits its first rows if they
-//     equal those that were written. Otherwise, or if it has more than rows without subscriber code, it restarts the session.
+//  3. The Commit or Prepare entry takes over the transaction at its position in commit order. Its first rows must equal those that
+//     were written, and the relay omits the blocks for which it can prove that. An entry that has other rows, or more than
+//     rows without subscriber code, restarts the session.
 //
-// Only step 3 commits, so a wrong preview costs time and nothing else.
+// Only step 3 commits or prepares, so a wrong preview costs time and nothing else.
 type Speculator struct {
-	Connector     *connection.Connector
-	Relay         *status.RelayClient
-	StatusTracker *status.Tracker
-	Logger        *slog.Logger
-	EndSession    func(cause error)
+	Connector      *connection.Connector
+	Relay          *status.RelayClient
+	StatusTracker  *status.Tracker
+	Logger         *slog.Logger
+	EndSession     func(cause error)
+	MaxWorkerCount int
 
-	// current belongs to the goroutine that removes it.
-	current atomic.Pointer[speculation]
+	// open maps a pg.XID to its *speculation, which belongs to the goroutine that removes it.
+	open sync.Map
 }
 
-// speculation is one subscriber transaction of a speculator.
+// speculation is one subscriber transaction of a Speculator.
 type speculation struct {
-	xid         pg.XID
+	request     protocol.PreviewRequest
 	ctx         context.Context // ends with its connections
 	disconnect  context.CancelCauseFunc
 	stopWriting context.CancelFunc
@@ -50,43 +60,14 @@ type speculation struct {
 
 	activity connection.Activity
 	writer   *target.Writer // nil unless the transaction is open and idle
-	tables   map[schema.TableID]*target.Table
-	written  rowDigest
-	omitted  rowDigest // by the entry
+	rows     writtenRows
 }
 
-// rowDigest identifies a sequence of operations.
-type rowDigest struct {
-	count int64
-	hash  maphash.Hash
-}
-
-// modelID is equal for the models that write a row in the same way.
-type modelID struct {
-	source      schema.TableID
-	oid         pg.OID
-	fingerprint int64
-}
-
-func getModelID(table *target.Table) modelID {
-	return modelID{table.Source.ID, table.OID, table.GetFingerprint()}
-}
-
-func (d *rowDigest) addOperation(model modelID, operation *target.Operation) {
-	d.count++
-	header := make([]byte, 0, 48)
-	for _, field := range [...]uint64{
-		uint64(model.source), uint64(model.oid), uint64(model.fingerprint), uint64(operation.Kind), uint64(len(operation.Old)), uint64(len(operation.New)),
-	} {
-		header = binary.LittleEndian.AppendUint64(header, field)
-	}
-	_, _ = d.hash.Write(header) // never fails
-	_, _ = d.hash.Write(operation.Old)
-	_, _ = d.hash.Write(operation.New)
-}
-
-// FollowPreviews runs until the session ends. It tries each transaction once, and one at a time.
+// FollowPreviews runs until the session ends. It tries each transaction once.
 func (s *Speculator) FollowPreviews() {
+	var running errgroup.Group
+	running.SetLimit(min(maxSpeculationCount, max(1, s.MaxWorkerCount/workersPerSpeculation)))
+	defer func() { _ = running.Wait() }()
 	var triedXIDs []pg.XID
 	for {
 		select {
@@ -94,20 +75,25 @@ func (s *Speculator) FollowPreviews() {
 			return
 		case xids := <-s.Relay.PreviewXIDs:
 			triedXIDs = slices.DeleteFunc(triedXIDs, func(xid pg.XID) bool { return !slices.Contains(xids, xid) })
-			if index := slices.IndexFunc(xids, func(xid pg.XID) bool { return !slices.Contains(triedXIDs, xid) }); index >= 0 {
-				triedXIDs = append(triedXIDs, xids[index])
-				s.Logger.Debug("stopped writing a transaction ahead of its commit", "xid", xids[index], "reason", s.runSpeculation(xids[index]))
+			for _, xid := range xids {
+				if !slices.Contains(triedXIDs, xid) && running.TryGo(func() error {
+					s.Logger.Debug("stopped writing a transaction ahead of its commit", "xid", xid, "reason", s.runSpeculation(xid))
+					return nil
+				}) {
+					triedXIDs = append(triedXIDs, xid)
+				}
 			}
 		}
 	}
 }
 
-// takeSpeculation returns the open transaction that has the first rows of an entry, or nil.
-func (s *Speculator) takeSpeculation(next order.Entry) *speculation {
-	taken := s.current.Load()
-	if taken == nil || taken.xid != next.Header.XID || !s.current.CompareAndSwap(taken, nil) {
+// takeSpeculation returns the open transaction that has the first rows of an entry, or nil. If needsAllRows, the relay sends those rows again.
+func (s *Speculator) takeSpeculation(next order.Entry, needsAllRows bool) *speculation {
+	value, exists := s.open.LoadAndDelete(next.Header.XID)
+	if !exists {
 		return nil
 	}
+	taken := value.(*speculation)
 	taken.stopWriting()
 	select {
 	case <-taken.stopped:
@@ -115,7 +101,7 @@ func (s *Speculator) takeSpeculation(next order.Entry) *speculation {
 		s.EndSession(errSpeculationSilent) // the next session terminates the backend, which holds row locks
 		<-taken.stopped
 	}
-	if taken.writer == nil || next.Header.Kind != entry.Commit || next.IsRowByRow || !next.HasTransaction {
+	if kind := next.Header.Kind; taken.writer == nil || kind != entry.Commit && kind != entry.Prepare || next.IsRowByRow || !next.HasTransaction {
 		taken.disconnect(nil)
 		return nil
 	}
@@ -127,14 +113,16 @@ func (s *Speculator) takeSpeculation(next order.Entry) *speculation {
 			s.Connector.Activity.BackendPIDs.Delete(pid)
 		})
 	}
-	s.Logger.Info("continuing a transaction that was written ahead of its commit", "lsn", next.Header.LSN, "row_count", taken.written.count)
-	taken.omitted.hash.SetSeed(taken.written.hash.Seed())
+	if !needsAllRows {
+		ctx, cancel := context.WithTimeout(taken.ctx, status.ReportTimeout)
+		defer cancel()
+		_ = s.Relay.GetClient().ReportWrittenBlocks(ctx, taken.rows.describeBlocks(taken.request)) // after a failure, the stream has all rows
+	}
 	return taken
 }
 
 var (
 	errSpeculationSilent   = order.NewRestart("the connection that has written rows ahead of their commit does not answer")
-	errWrongSpeculation    = order.NewRestart("the rows that were written ahead of a commit differ from those of its entry")
 	errSpeculationUnusable = order.NewRestart("a transaction that started ahead of its position cannot run DDL, TRUNCATE, triggers or defaults")
 )
 
@@ -145,12 +133,13 @@ func runsSubscriberCode(table *target.Table, operation *target.Operation) bool {
 }
 
 // isPending reports whether the entry has yet to match rows that were written. s may be nil.
-func (s *speculation) isPending() bool { return s != nil && s.omitted.count < s.written.count }
+func (s *speculation) isPending() bool { return s != nil && s.rows.isPending() }
 
-// omitOperation matches the entry's next operation. It requires isPending.
-func (s *speculation) omitOperation(model modelID, operation *target.Operation) error {
-	if s.omitted.addOperation(model, operation); !s.isPending() && s.omitted.hash.Sum64() != s.written.hash.Sum64() {
-		return errWrongSpeculation
+// matchBlock handles a PreviewBlock message of the entry. s may be nil.
+func (s *speculation) matchBlock(message entry.Message) error {
+	index, err := entry.ParsePreviewBlock(message)
+	if err != nil || s == nil {
+		return cmp.Or(err, errWrongSpeculation)
 	}
-	return nil
+	return s.rows.matchBlock(index)
 }

@@ -48,9 +48,20 @@ func (t *openTransaction) addChange(next *step) {
 	if table.Key != nil {
 		return
 	}
-	next.MayMatchOwnRow = slices.ContainsFunc(t.writtenTables, func(written *target.Table) bool { return written.OID == table.OID })
+	next.MayMatchOwnRow = t.hasWritten(table)
 	if !next.MayMatchOwnRow && next.Kind != target.Delete {
 		t.writtenTables = append(t.writtenTables, table)
+	}
+}
+
+func (t *openTransaction) hasWritten(table *target.Table) bool {
+	return slices.ContainsFunc(t.writtenTables, func(written *target.Table) bool { return written.OID == table.OID })
+}
+
+// AddWrittenTable records that the publisher's current transaction has written a row that the planner has not seen.
+func (p *Planner) AddWrittenTable(table *target.Table) {
+	if table.Key == nil && !p.transaction.hasWritten(table) {
+		p.transaction.writtenTables = append(p.transaction.writtenTables, table)
 	}
 }
 

@@ -9,10 +9,11 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// EXECUTE accepts no parameters of its caller, so those of a statement reach an executor as literals. Values that a
-// literal cannot carry pass through a cursor, at the cost of planning the statement each time.
+// EXECUTE accepts no parameters of its caller, so those of a statement reach an executor as literals. Large parameters, and
+// values that a literal cannot carry, pass through a cursor, at the cost of planning the statement each time.
 
-// maxLiteralSize limits the memory of the backend, which needs about 18 times the size of literals with many quotes.
+// maxLiteralSize is the size from which printing and parsing literals costs more than planning a statement. It also limits
+// the memory of the backend, which needs about 18 times the size of literals with many quotes.
 const maxLiteralSize = 64 << 10
 
 // parameterCursorBlock runs the statement %[1]s with the fields %[2]s of the cursor's row.

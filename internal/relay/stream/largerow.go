@@ -13,8 +13,9 @@ type LargeRowHook func(ctx context.Context, size int) (end func() error, err err
 // logSource is the change log as one stream reads it.
 type logSource struct {
 	*changelog.Log
-	beginLargeRow  LargeRowHook // may be nil
-	keepsRowBlocks bool         // see changelog.Reader.KeepRowBlocks
+	beginLargeRow  LargeRowHook    // may be nil
+	keepsRowBlocks bool            // see changelog.Reader.KeepRowBlocks
+	previews       *PreviewHistory // may be nil
 }
 
 func (s *Sender) GetLogSource() logSource {

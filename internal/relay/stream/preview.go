@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/decode"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/rowfile"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 )
 
@@ -22,6 +23,7 @@ func SendPreview(ctx context.Context, sender Sender, preview *decode.Preview, fi
 	var filter *publication.Filter
 	var position rowfile.Position
 	var stored, rows, output []byte
+	sent := &sentPreview{preview: preview, startLSN: sender.Log.GetEnd().LSN, rules: map[schema.TableID]publication.RowRules{}}
 	filterRows := func(dst []byte, block entry.RowBlock) (_ []byte, err error) {
 		if stored, err = position.ReadBlock(stored, file, block.Index); err != nil {
 			return nil, err
@@ -40,7 +42,12 @@ func SendPreview(ctx context.Context, sender Sender, preview *decode.Preview, fi
 			filter = publication.NewFilter(sender.Publications, sender.ViewState(state), nil)
 			filter.SetRowBlockHandler(filterRows)
 		}
-		if output, err = filter.Process(output[:0], encodePreviewEntry(block, index)); err == nil && len(output) > 0 {
+		if output, err = filter.Process(output[:0], encodePreviewBlock(block, index)); err != nil {
+			return err
+		}
+		sender.Previews.addBlock(sent, filter, block)
+		if output, err = filter.Process(output, entry.AppendEnd(nil)); err == nil && len(output) > 0 {
+			output = entry.AppendPreviewBlock(output, index)
 			err = sender.Send(output)
 		}
 	}
@@ -60,12 +67,13 @@ func (s *Sender) waitForPreviewBlock(ctx context.Context, preview *decode.Previe
 	return decode.PreviewBlock{}, ctx.Err()
 }
 
-func encodePreviewEntry(block decode.PreviewBlock, index int) []byte {
+// encodePreviewBlock returns an entry without its End message.
+func encodePreviewBlock(block decode.PreviewBlock, index int) []byte {
 	messages := entry.AppendBegin(nil, &entry.Header{Kind: entry.Commit, LSN: block.LSN, EndLSN: block.LSN})
 	rows := entry.RowBlock{Index: index}
 	for _, table := range block.Tables {
 		messages = entry.AppendTable(messages, table)
 		rows.Tables = append(rows.Tables, entry.BlockTable{ID: table.ID, OID: table.OID})
 	}
-	return entry.AppendEnd(entry.AppendRowBlock(messages, rows))
+	return entry.AppendRowBlock(messages, rows)
 }

@@ -25,6 +25,9 @@ func newSkippingFilterHandler(ctx context.Context, log logSource, filter *public
 	var largeRow largeRowScope
 	rows.OnLargeRow = largeRow.wrapHook(ctx, log.beginLargeRow)
 	filter.SetRowBlockHandler(func(dst []byte, block entry.RowBlock) ([]byte, error) {
+		if log.previews.isBlockWritten(filter, block) {
+			return filter.AppendPreviewBlock(dst, block), nil
+		}
 		for {
 			if len(dst) > 0 {
 				if err := next(dst); err != nil {

@@ -41,7 +41,8 @@ type Relay interface {
 type Sender struct {
 	Log              *changelog.Log
 	Relay            Relay
-	Router           *router.Router // may be nil
+	Router           *router.Router  // may be nil
+	Previews         *PreviewHistory // may be nil
 	ErasedLogs       *erasedlog.Set
 	ToastValues      *toast.Values
 	Logger           *slog.Logger
@@ -100,7 +101,7 @@ func (s *Sender) SendEntries(ctx context.Context, limit pg.LSN) error {
 		return s.holdForDeletedPrepare(ctx, s.PreparesToResend[0])
 	}
 	log := s.GetLogSource()
-	log.keepsRowBlocks = true
+	log.keepsRowBlocks, log.previews = true, s.Previews
 	source, err := OpenCursor(ctx, log, s.Position)
 	if err != nil {
 		return err
