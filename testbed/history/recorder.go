@@ -122,7 +122,9 @@ func Start(ctx context.Context, options Options) (_ *Recorder, err error) {
 		r.clients.Go(func() error { return r.newClient().runLoad(ctx, loadContext, index) })
 	}
 	r.clients.Go(func() error { return r.newClient().runMigrations(ctx, loadContext) })
-	r.clients.Go(func() error { return r.newClient().runOpenTransactions(ctx, loadContext) })
+	for index := range openClients {
+		r.clients.Go(func() error { return r.newClient().runOpenTransactions(ctx, loadContext, index) })
+	}
 	return r, nil
 }
 
