@@ -9,11 +9,12 @@ had shown that `CREATE SUBSCRIPTION` converges from the change log, and had met 
 | Silent failure | Guard | Test in `testbed/consumertest` |
 |---|---|---|
 | A snapshot that matches no LSN duplicates or loses rows | Package `snapshot` | `TestExportedSnapshotsAreExact` |
-| A client acknowledges a row's WAL start, and loses the rest of its transaction | Rows carry the commit's LSN minus 1 | `TestResume` |
+| A client acknowledges a row's WAL start, and loses the rest of its transaction | A row's LSN is below the commit's | `TestResume` |
 | A subscriber ignores a Rollback Prepared without the end LSN and time of its PREPARE | The verdict finds its Prepare entry | `TestCreateSubscriptionUnderLoad`, `TestPreparedTransactions` |
 | `publication.Filter` omits a newly published table, and sends a rewrite's rows as inserts | `publication.Projector` | `TestSubscriberFollowsPublicationAndRewrite` |
 
 The prototype's comparison with a real slot is repeated in every random round of `testbed compat`. Its measurements of CPU time, and of the share of exact snapshots, were not repeated.
+Logical messages, origins, the rows' own LSNs and the SQL functions for slots have [their own file](pgoutput-annotations.md).
 
 ## Decisions
 
@@ -66,16 +67,6 @@ the 9 to 21 µs that the prototype had measured elsewhere, and the cause was not
 - The log does not order a transaction's rows and its changes of publications. 61 of about 28,000 random transactions differed from a real slot for that reason, counted once for each of four slots.
 - A transaction that stays prepared retains the log of every consumer's slot, even outside its slice, until `max_log_size`.
 
-## Not built
-
-Change-data-capture tools also need these, for which the log lacks the first three:
-
-1. Logical messages. Publications do not scope them, so a consumer needs a list of prefixes, and the relays' own prefix `pgfanout` must be omitted. A nontransactional message is an entry of its own.
-2. Origins: the ID in each record, and `pg_replication_origin` in the catalog mirror.
-3. The LSN of each row and of a transaction's first record, the flag `CASCADE`, and `relreplident`.
-4. `pg_create_logical_replication_slot`, `pg_drop_replication_slot` and `pg_replication_slot_advance` in the schema `pgfanout_consumers`. Unlike the view, they need a proof that the caller is the
-   slot's consumer. The setting `pgfanout.consumer` is none, because any role can set it.
-
 ## Independent test
 
 A model that had not written the server followed the manual on a PostgreSQL 18 publisher with two relays. Seven built-in subscriptions on 15 and 18 used
@@ -89,5 +80,5 @@ After `ADD PUBLICATION`, it failed forever on the verdict of an unknown GID. The
 Storing the publications of each range of LSNs in the slot was rejected, because the client's start position decides which range it has received.
 `TestPublicationsChangeBetweenPrepareAndVerdict` failed before the change.
 
-Not changed: `check` reports a partitioned table as outside the publications if only its partitions are published, as without `publish_via_partition_root`.
+`check` reported a partitioned table as outside the publications if only its partitions were published. It now compares the table with each of its leaves.
 After the change, the rows were also equal after a synchronous failover over TLS, with a transaction in doubt. An asynchronous failover was not tried.

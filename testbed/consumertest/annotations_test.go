@@ -151,12 +151,24 @@ func TestLSNsOfLargeTransactionsEqualRealSlot(t *testing.T) {
 		requireNoError(t, err)
 		return slices.DeleteFunc(transactions, func(transaction oracle.StreamTransaction) bool { return transaction.Outcome.WALStart > endLSN })
 	}
-	expected, actual := readTransactions(native), readTransactions(f.startStream("items", 0, messageOptions))
+	client := f.startStream("items", 0, messageOptions)
+	expected, actual := readTransactions(native), readTransactions(client)
 	comparison := oracle.StreamComparison{
 		IsSliceChanged: func(_, _ pg.LSN) bool { return false }, IsVerdict: func(pg.LSN) bool { return false }, StartLSNs: map[pg.XID]pg.LSN{},
 	}
 	if requireNoError(t, comparison.Compare(expected, actual)); comparison.EqualMessageCount < 11000 {
 		t.Fatalf("expected at least 11000 equal messages, actual %d", comparison.EqualMessageCount)
+	}
+
+	// A real slot omits the rows of a table that is published between the PREPARE and its commit.
+	f.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (3);"+insert("late", 10000)+"PREPARE TRANSACTION 'late'")
+	f.Publisher.MustExec(t, "ALTER PUBLICATION items ADD TABLE late")
+	f.Publisher.MustExec(t, "COMMIT PREPARED 'late'")
+	requireNoError(t, errors.Join(client.FinishStream(f.ctx), client.StartStream(f.ctx, "items", endLSN, textOptions...)))
+	endLSN = f.markPosition()
+	changes := readTransactions(client)[0].Changes
+	if count := len(slices.CompactFunc(changes, func(a, b oracle.StreamChange) bool { return a.WALStart == b.WALStart })); count != 3001 {
+		t.Fatalf("expected 3001 different LSNs, actual %d", count)
 	}
 }
 
