@@ -118,6 +118,10 @@ linters:
         apply-admin:
           files: ["**/internal/apply/admin/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/apply$ }]
+        triggersource:
+          files: ["**/internal/apply/triggersource/**", "!$test"]
+          list-mode: strict
+          allow: [regexp, slices, strings, pgfanout/internal/format/schema]
         schedule:
           files: ["**/internal/apply/schedule/**", "!$test"]
           list-mode: strict

@@ -78,6 +78,9 @@ type Subscription struct {
 	RemovedPartitions RemovedPartitions `toml:"removed_partitions"`
 	// CoalesceResolvedPrepares applies a prepared transaction as an ordinary one if its verdict is in the change log.
 	CoalesceResolvedPrepares *bool `toml:"coalesce_resolved_prepares"`
+	// RowLocalTriggers names, as SCHEMA.FUNCTION, the trigger functions that may run in parallel batches without a proof. It is empty by default, because a
+	// function that depends on its transaction or on other rows then computes wrong results. See journal/decisions/batched-triggers.md for the gain.
+	RowLocalTriggers []string `toml:"row_local_triggers"`
 	// BusyWait allows or forbids polling on the subscriber. If it is nil, the applier decides by the number of cores.
 	BusyWait *bool `toml:"busy_wait"`
 	// MaxConnections limits the connections that write to the subscriber; 0 selects the default.

@@ -103,6 +103,11 @@ func (v validator) validateSubscription(prefix string, subscription *Subscriptio
 	v.checkPublications(prefix, fmt.Sprintf("subscription %q", subscription.Name), subscription.Publications)
 	checkChoice(v, prefix, "schema_changes", subscription.SchemaChanges, SchemaChangesAdditive, SchemaChangesAll, SchemaChangesNone)
 	checkChoice(v, prefix, "removed_partitions", subscription.RemovedPartitions, RemovedPartitionsDelete, RemovedPartitionsKeep)
+	for _, function := range subscription.RowLocalTriggers {
+		if !strings.Contains(strings.Trim(function, "."), ".") || strings.HasSuffix(function, ")") {
+			v.addError(prefix+"row_local_triggers", `row_local_triggers has %q: write a function with its schema, such as row_local_triggers = ["audit.record_change"]`, function)
+		}
+	}
 	v.checkConnectionCount(prefix, "max_connections", subscription.MaxConnections)
 	v.checkConnectionCount(prefix, "max_copy_connections", subscription.MaxCopyConnections)
 	v.checkSize(prefix+"max_copy_rate", subscription.MaxCopyRate)

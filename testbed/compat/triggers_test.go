@@ -117,30 +117,7 @@ func TestRandomTriggers(t *testing.T) {
 			canTruncate[table] = !hasDeferredTrigger
 		}
 		g.subscriberSQL += "GRANT ALL ON audit, audit_number_seq TO PUBLIC; GRANT SELECT ON table_0, table_1 TO PUBLIC"
-		top := g.startTopology(t)
-		subscriber := top.Subscribers[0]
-		builtIn, err := topology.CreateDatabase(t.Context(), pgserver.StartForTest(t, pgserver.Options{Version: version}), "built_in", g.subscriberSQL)
-		topology.RequireNoError(t, err)
-		builtIn.MustExec(t, "CREATE SUBSCRIPTION built_in CONNECTION $$"+top.Publisher.GetDSN()+"$$ PUBLICATION p WITH (copy_data = false)")
-
-		conn := top.Publisher.ConnectForTest(t)
-		pgserver.MustExec(t, conn, g.formatInitialRows())
-		subscriber.Applier.Kill()
-		for range 200 {
-			if sql := g.generateTransaction(canTruncate); drawPercent(g.random, 10) {
-				pgserver.MustExec(t, conn, "BEGIN;"+sql+"PREPARE TRANSACTION 'g'")
-				pgserver.MustExec(t, conn, "COMMIT PREPARED 'g'")
-			} else {
-				pgserver.MustExec(t, conn, sql)
-			}
-		}
-		pgserver.MustExec(t, conn, "INSERT INTO finished DEFAULT VALUES")
-		topology.RequireNoError(t, errors.Join(top.WaitUntilDecoded(t.Context()), subscriber.Applier.Start(), top.WaitUntilApplied(t.Context())))
-		topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
-			_, err := topology.QueryValue[int](ctx, builtIn.GetDSN(), "SELECT 1 FROM finished")
-			return err
-		}))
-
+		builtIn, subscriber := g.applyBacklog(t, canTruncate)
 		requireEqualResults(t, builtIn, subscriber.Database, `SELECT concat(dense_rank() OVER (ORDER BY first_number), ' ', event)
 			FROM (SELECT *, min(number) OVER (PARTITION BY transaction_id) AS first_number FROM audit) audit ORDER BY number`)
 		for _, table := range g.tableNames {
@@ -149,6 +126,95 @@ func TestRandomTriggers(t *testing.T) {
 		}
 		requireNoFailedBatch(t, subscriber)
 		requireConfinement(t, subscriber)
+	})
+}
+
+// applyBacklog applies the same random transactions with built-in replication and, as a backlog, with pgfanout.
+func (g *rowGenerator) applyBacklog(t *testing.T, canTruncate map[string]bool) (topology.Database, *topology.Subscriber) {
+	top := g.startTopology(t)
+	subscriber := top.Subscribers[0]
+	builtIn, err := topology.CreateDatabase(t.Context(), pgserver.StartForTest(t, pgserver.Options{Version: g.version}), "built_in", g.subscriberSQL)
+	topology.RequireNoError(t, err)
+	builtIn.MustExec(t, "CREATE SUBSCRIPTION built_in CONNECTION $$"+top.Publisher.GetDSN()+"$$ PUBLICATION p WITH (copy_data = false)")
+
+	conn := top.Publisher.ConnectForTest(t)
+	pgserver.MustExec(t, conn, g.formatInitialRows())
+	subscriber.Applier.Kill()
+	for range 200 {
+		if sql := g.generateTransaction(canTruncate); drawPercent(g.random, 10) {
+			pgserver.MustExec(t, conn, "BEGIN;"+sql+"PREPARE TRANSACTION 'g'")
+			pgserver.MustExec(t, conn, "COMMIT PREPARED 'g'")
+		} else {
+			pgserver.MustExec(t, conn, sql)
+		}
+	}
+	pgserver.MustExec(t, conn, "INSERT INTO finished DEFAULT VALUES")
+	topology.RequireNoError(t, errors.Join(top.WaitUntilDecoded(t.Context()), subscriber.Applier.Start(), top.WaitUntilApplied(t.Context())))
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		_, err := topology.QueryValue[int](ctx, builtIn.GetDSN(), "SELECT 1 FROM finished")
+		return err
+	}))
+	return builtIn, subscriber
+}
+
+// provenTriggersSQL defines trigger functions whose source proves that they can share a batch.
+const provenTriggersSQL = `CREATE TABLE audit (number serial, event text); CREATE ROLE owner_0; GRANT ALL ON audit, audit_number_seq TO PUBLIC;
+CREATE FUNCTION record_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+	INSERT INTO public.audit (event) VALUES (concat_ws(' ', TG_TABLE_NAME, TG_NAME, TG_OP, OLD.id, OLD.line, OLD.quantity, NEW.id, NEW.line, NEW.quantity, length(NEW.body)));
+	RETURN coalesce(NEW, OLD);
+END $$;
+CREATE FUNCTION append_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+	NEW.history := concat(OLD.history, ' ', NEW.quantity); RETURN NEW;
+END $$;
+CREATE FUNCTION count_rows() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+	INSERT INTO public.audit (event) SELECT concat_ws(' ', (SELECT sum(quantity) FROM public.table_0), (SELECT count(*) FROM public.audit)); RETURN NULL;
+END $$;
+`
+
+// TestRandomProvenTriggers is TestRandomTriggers for triggers that share batches, beside one that does not.
+func TestRandomProvenTriggers(t *testing.T) {
+	t.Parallel()
+	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
+		g := newRowGenerator(version, len(rowLayouts)-1, 7)
+		g.publisherSQL += "CREATE TABLE finished ();"
+		g.subscriberSQL += "CREATE TABLE finished ();" + provenTriggersSQL + "GRANT SELECT ON table_0 TO PUBLIC;"
+		canTruncate := map[string]bool{}
+		for _, table := range g.tableNames {
+			canTruncate[table] = true
+			var triggers []string
+			for range chooseItem(g.random, 0, 1, 1, 1, 2) {
+				triggers = append(triggers, chooseItem(g.random, "BEFORE ", "AFTER ")+chooseItem(g.random, "INSERT", "UPDATE", "DELETE", "INSERT OR UPDATE OR DELETE",
+					"INSERT OR UPDATE OR DELETE", "UPDATE OF body")+" ON %s FOR EACH ROW EXECUTE FUNCTION record_event()")
+			}
+			g.subscriberSQL += "ALTER TABLE " + table + " ADD history text;"
+			// With a full identity, built-in replication finds no row whose unpublished columns have values.
+			if !strings.Contains(g.publisherSQL, "ALTER TABLE "+table+" REPLICA IDENTITY FULL") {
+				triggers = append(triggers, "BEFORE "+chooseItem(g.random, "UPDATE", "INSERT OR UPDATE", "UPDATE OF body")+" ON %s FOR EACH ROW EXECUTE FUNCTION append_history()")
+			}
+			if table == "table_6" {
+				triggers = append(triggers, "AFTER DELETE ON %s FOR EACH ROW EXECUTE FUNCTION count_rows()")
+			}
+			for index, trigger := range triggers {
+				g.subscriberSQL += fmt.Sprintf("CREATE TRIGGER trigger_%[1]d %[2]s; ALTER TABLE %[3]s ENABLE ALWAYS TRIGGER trigger_%[1]d;\n", index, fmt.Sprintf(trigger, table), table)
+			}
+			owner := chooseItem(g.random, "owner_0", "owner_0", "CURRENT_USER")
+			for _, suffix := range []string{"", "_0", "_1"} {
+				g.subscriberSQL += fmt.Sprintf("ALTER TABLE IF EXISTS %s OWNER TO %s;", table+suffix, owner)
+			}
+		}
+		builtIn, subscriber := g.applyBacklog(t, canTruncate)
+		requireEqualResults(t, builtIn, subscriber.Database, "SELECT event FROM audit ORDER BY number")
+		for _, table := range g.tableNames {
+			requireEqualResults(t, builtIn, subscriber.Database, "SELECT concat_ws(' ', id, line, quantity, length(body), history) FROM "+table+" ORDER BY 1")
+		}
+		requireNoFailedBatch(t, subscriber)
+		const countSQL = "SELECT count(DISTINCT xmin::text) FROM audit"
+		separateCount, builtInErr := topology.QueryValue[int](t.Context(), builtIn.GetDSN(), countSQL)
+		batchCount, err := topology.QueryValue[int](t.Context(), subscriber.GetDSN(), countSQL)
+		topology.RequireNoError(t, errors.Join(builtInErr, err))
+		if batchCount >= separateCount {
+			t.Fatalf("transactions with events: expected fewer than the %d of built-in replication, actual %d", separateCount, batchCount)
+		}
 	})
 }
 

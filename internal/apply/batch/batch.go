@@ -45,6 +45,8 @@ type batcher struct {
 	lastSubmitTime time.Time
 	isSerial       bool // plan.Batch.IsSerial of the last batch
 	hasPrepares    bool
+	// hasSharedTime is sharesTime of the last batch. The next one then also omits time offsets, which would soon end it.
+	hasSharedTime bool
 }
 
 func NewBatcher(buffer *EntryBuffer, executor *executor, replays *ReplayPolicy, completedSequence int64) *batcher {
@@ -86,19 +88,10 @@ func (b *batcher) getMaxWorkerCount() int {
 	return count
 }
 
-func (b *batcher) NeedsOwnBatch() bool { return b.open.size > 0 && b.isEntryIsolated() }
-
-// isEntryIsolated gives up time offsets after repeated failures, such as those of a CHECK that compares the column with now().
-func (b *batcher) isEntryIsolated() bool {
-	return b.Buffered.isIsolated(b.planner.UniqueOrder != plan.UniqueOrderByStream)
-}
-
 func (b *batcher) IsFull() bool { return b.open.size >= b.fullSize || b.open.rows.IsFull() }
 
 func (b *batcher) PlanCommit() error {
-	if !b.isEntryIsolated() && b.Buffered.setTimeOffset(b.open.lastTimeOffset+1) {
-		b.open.lastTimeOffset++
-	}
+	b.exemptEntry()
 	return b.planBuffered(&b.planner, b.open.rows)
 }
 
@@ -168,7 +161,8 @@ func (b *batcher) SubmitBatch(recorded *order.Batch) error {
 	}
 	closed := b.open
 	closed.Batch = recorded
-	b.isSerial = closed.rows.IsSerial()
+	b.hasSharedTime = closed.sharesTime
+	b.isSerial = closed.rows.IsSerial() || closed.needsTimeOrder // the start times of one connection increase
 	b.openBatch(closed.rows.GetOperationCount() * 9 / 8)
 	batch := schedule.Batch{Changes: schedule.Changes{Dependencies: closed.rows.ListDependencies(), Payload: closed}, Size: closed.size}
 	batch.InsertCount = closed.rows.GetInsertCount()

@@ -1,8 +1,6 @@
 package batch
 
 import (
-	"slices"
-
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
@@ -37,38 +35,6 @@ func (e *bufferedEntry) ClearChanges() {
 	clear(e.Changes)
 	e.Changes = e.Changes[:0]
 	e.Size = 0
-}
-
-// isIsolated reports whether the entry must start a batch; see target.Table.IsolatedKinds.
-func (e *bufferedEntry) isIsolated(usesTimeOffsets bool) bool {
-	for index := range e.Changes {
-		if next := &e.Changes[index]; next.isIsolated() && (!usesTimeOffsets || !next.acceptsTimeOffset()) {
-			return true
-		}
-	}
-	return false
-}
-
-// setTimeOffset reports whether a change has accepted offset.
-func (e *bufferedEntry) setTimeOffset(offset int32) (isAccepted bool) {
-	for index := range e.Changes {
-		if next := &e.Changes[index]; next.acceptsTimeOffset() {
-			next.TimeOffset = offset
-			isAccepted = true
-		}
-	}
-	return isAccepted
-}
-
-func (c *change) acceptsTimeOffset() bool {
-	return c.Truncation == nil && c.Table.AcceptsTimeOffset(c.Kind)
-}
-
-func (c *change) isIsolated() bool {
-	if c.Truncation == nil {
-		return c.Table.IsolatedKinds&c.Kind != 0
-	}
-	return slices.ContainsFunc(c.Truncation.Tables, func(table *target.Table) bool { return table.IsolatedKinds&target.Truncate != 0 })
 }
 
 func (e *bufferedEntry) planChanges(planner *plan.Planner, batch *plan.Batch) error {

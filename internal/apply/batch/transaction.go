@@ -32,9 +32,10 @@ func (p *plannedRows) takeRows() *plan.Batch {
 // batchTransaction is consecutive entries that commit together, and the verdict after them, if any.
 type batchTransaction struct {
 	plannedRows
-	*order.Batch   // set when the batch is closed
-	size           int
-	lastTimeOffset int32 // see target.Operation.TimeOffset
+	*order.Batch               // set when the batch is closed
+	size                       int
+	lastTimeOffset             int32 // see target.Operation.TimeOffset
+	sharesTime, needsTimeOrder bool  // see entryCode
 }
 
 func (b *batchTransaction) queueFirstStatement(conn *pipeline.Conn, id store.ID) {

@@ -67,6 +67,7 @@ type Batch struct {
 	transactionCount            int32                      // of the finished transactions
 	keyVersions                 map[rowIdentity]keyVersion // of the rows that changed since the last barrier
 	valueHolders                map[*target.Table]valueHolders
+	lastOrdered                 orderedStep
 	maxRound                    int32
 	// barrierRound is the round of the last barrier, or 0. All earlier steps have a lower round, and all
 	// later steps a higher one.
@@ -158,7 +159,7 @@ func (b *Batch) orderAfter(next *step, last write) {
 }
 
 func (b *Batch) needsBarrier(next *step) bool {
-	return b.isRowByRow || next.table.BarrierKinds&next.Kind != 0
+	return b.isRowByRow || next.table.BarrierKinds&next.Kind != 0 && !next.IsBatched
 }
 
 // addBarrier appends a step that runs after all earlier batches and steps, and before all later steps.
@@ -190,6 +191,9 @@ func (b *Batch) addStep(next step) {
 	if b.needsBarrier(&next) {
 		b.addBarrier(next)
 		return
+	}
+	if next.hasOrderedTriggers() {
+		b.addOrderedStep(&next)
 	}
 	b.maxRound = max(b.maxRound, next.round)
 	b.steps = append(b.steps, next)

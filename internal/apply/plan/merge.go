@@ -18,7 +18,7 @@ func (p *Planner) mergeStep(batch *Batch, last write, next *step, oldKey, newKey
 	table := next.table
 	previous := batch.findMergeableStep(last, table)
 	switch {
-	case previous == nil || !previous.Kind.IsChange() || table.QueryKinds&next.Kind != 0 || !table.AcceptsMerge():
+	case previous == nil || !previous.Kind.IsChange() || table.QueryKinds&(previous.Kind|next.Kind) != 0 || !table.AcceptsMerge():
 		return 0, false
 	case next.Kind == target.Insert:
 		return p.mergeReinsert(batch, last.index, next)

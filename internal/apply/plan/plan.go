@@ -14,7 +14,7 @@
 //     so one that can release a value follows all earlier ones that can acquire it.
 //   - Keys that the subscriber can equate have the same hash, so their operations stay in stream order.
 //   - A change that fires a trigger is a barrier, so the trigger reads every table as the stream has left it. Its
-//     transaction fills the batch, which the caller must have started with that transaction.
+//     transaction fills the batch, which the caller must have started with that transaction. trigger.go has the exception.
 //
 // They can invent a conflict, for example when a unique value moves between rows of two batches. The
 // caller replays a failed batch row by row before it reports anything.
@@ -66,6 +66,7 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 		next.dependency = max(next.dependency, schedule.GetCommitIndex(batch.commitIndex.GetSequence()-1))
 	}
 	batch.orderAfterBarrier(&next)
+	batch.orderAfterTriggers(&next)
 	p.addTable(table)
 	isBarrier := batch.needsBarrier(&next)
 	if isBarrier {

@@ -59,7 +59,7 @@ func (s *step) getStatementKey(boundaries []schedule.CommitIndex) statementKey {
 	if index, _ := slices.BinarySearch(boundaries, s.dependency); index < len(boundaries) {
 		key.after = boundaries[index]
 	}
-	if s.table.HasOtherUniqueIndex && s.Kind.IsChange() && !s.isLeading {
+	if s.table.HasOtherUniqueIndex && s.Kind.IsChange() && !s.isLeading || s.hasOrderedTriggers() {
 		key.kind = 0
 	}
 	return key

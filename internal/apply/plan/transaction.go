@@ -42,7 +42,7 @@ func (t *openTransaction) addSubscriberCode(table *target.Table, kind target.Ope
 // addChange sets next.MayMatchOwnRow.
 func (t *openTransaction) addChange(next *step) {
 	table := next.table
-	if next.TimeOffset == 0 {
+	if next.TimeOffset == 0 && !next.IsBatched {
 		t.addSubscriberCode(table, next.Kind)
 	}
 	if table.Key != nil {

@@ -23,6 +23,8 @@ import (
 // Cache maps descriptors to the subscriber's tables.
 type Cache struct {
 	*connection.Control
+	// RowLocalTriggers is that of config.Subscription.
+	RowLocalTriggers []string
 
 	Descriptors       map[schema.TableID]*Descriptor
 	descriptorsByOID  map[pg.OID][]*Descriptor // of the publisher's table
@@ -108,6 +110,7 @@ func (t *Cache) GetActiveModel(id schema.TableID) *target.Table {
 }
 
 func (t *Cache) AddModel(model *target.Table, isUncommitted bool) {
+	model.AllowBatchedTriggers(t.RowLocalTriggers)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.Tables[model.OID] == nil {

@@ -40,7 +40,7 @@ func (w *Writer) WriteAddedColumnValue(t *Table, index int, value entry.Value) (
 	}
 	sql := fmt.Sprintf("UPDATE %s t SET %s = %s WHERE NOT (%s)", t.name, column.name, parameter, column.compareText(parameter))
 	if t.IsConfined() {
-		w.queueConfinedInputs(t, sql, 1)
+		w.queueConfinedInputs(t, &shape{}, sql, 1)
 		return nil
 	}
 	w.lockNames(t)

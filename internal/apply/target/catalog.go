@@ -242,6 +242,7 @@ type definition struct {
 	checks             []checkRow
 	partitions         []partitionRow // only if the table is partitioned
 	triggers           []triggerRow
+	triggerProofs      map[pg.OID]*triggerProof // by function; nil for one without a proof
 	memberFingerprints []fingerprintRow
 	fingerprint        int64            // their sum
 	typeFingerprints   []fingerprintRow // of the composite types that the columns contain
@@ -316,6 +317,11 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		}
 		if err := loadDatabaseRow(ctx, conn, definitions); err != nil {
 			return err
+		}
+		if isInstalled {
+			if err := loadTriggerProofs(ctx, conn, definitions); err != nil {
+				return err
+			}
 		}
 		return loadColumnTypes(ctx, conn, definitions)
 	})

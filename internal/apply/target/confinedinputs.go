@@ -21,7 +21,7 @@ const parameterCursorBlock = `DECLARE source pg_catalog.refcursor := 'pgfanout_p
 BEGIN FETCH source INTO parameters; CLOSE source; EXECUTE %[1]s USING %[2]s; END`
 
 // queueConfinedInputs is queueInputs for a statement that runs in the table's executor.
-func (w *Writer) queueConfinedInputs(t *Table, sql string, rowCount int) {
+func (w *Writer) queueConfinedInputs(t *Table, s *shape, sql string, rowCount int) {
 	w.useExecutor(t.executor)
 	var types []pg.OID
 	size := w.getInputSize()
@@ -49,7 +49,8 @@ func (w *Writer) queueConfinedInputs(t *Table, sql string, rowCount int) {
 		expression = "pg_catalog.concat(" + expression + ", '(', pg_catalog.array_to_string(ARRAY[pg_catalog.format('%L', " +
 			strings.Join(parameters, "), pg_catalog.format('%L', ") + ")], ','), ')')"
 	}
-	w.addToCall(t.executor, expression, rowCount, size)
+	w.joinCall(t, s, size)
+	w.addToCall(expression, rowCount)
 }
 
 func (w *Writer) queueThroughCursor(t *Table, sql string, parameters []string, rowCount int) {

@@ -12,17 +12,19 @@ const maxCallSize = 1 << 20
 // executorCall collects consecutive statements of one executor, because entering and leaving an executor costs as much as writing 30 rows.
 // A statement with literals is a portal that returns its command. pipeline.Conn.Defer queues the call before any other statement.
 type executorCall struct {
-	executor      *executor // nil if no call is deferred
-	portalCount   int64
-	commands      string // that follow those of the portals
-	size          int
-	firesTriggers bool
+	executor          *executor // nil if no call is deferred
+	portalCount       int64
+	commands          string // that follow those of the portals
+	size              int
+	mayChangeSettings bool
+	firesTriggers     bool
 }
 
-// joinCall makes w.call a call of e that takes a further statement, whose parameters have the given size.
-func (w *Writer) joinCall(e *executor, size int) {
+// joinCall makes w.call a call of the table's executor that takes a further statement, whose parameters have the given size.
+func (w *Writer) joinCall(t *Table, s *shape, size int) {
+	e := t.executor
 	// Code can change the settings by which the next statement's literals are read, and only the end of a call restores them.
-	if pending := w.call.executor; pending != nil && (pending.hasCode || *pending != *e || w.call.size+size > maxCallSize) {
+	if pending := w.call.executor; pending != nil && (w.call.mayChangeSettings || *pending != *e || w.call.size+size > maxCallSize) {
 		w.Conn.QueueDeferred()
 	}
 	if w.call.executor == nil {
@@ -30,11 +32,11 @@ func (w *Writer) joinCall(e *executor, size int) {
 		w.Conn.Defer(w.queueCall)
 	}
 	w.call.size += size
+	w.call.mayChangeSettings = e.hasCode && (!t.hasOnlyProvenCode || !s.isBatched)
 }
 
-// addToCall makes e execute the value of the text expression, whose parameters are the Writer's inputs and have the given size.
-func (w *Writer) addToCall(e *executor, expression string, rowCount, size int) {
-	w.joinCall(e, size)
+// addToCall follows joinCall. It makes the call execute the value of the text expression, whose parameters are the Writer's inputs.
+func (w *Writer) addToCall(expression string, rowCount int) {
 	if w.call.commands != "" {
 		w.startCommandPortal("SELECT $1::pg_catalog.text", 1)
 		w.Conn.AppendText(w.call.commands)

@@ -44,3 +44,9 @@ func LoadWithOwnTypes(t testing.TB, conn *pgx.Conn, name schema.TableName) *Tabl
 	}
 	return table
 }
+
+// ItemSource describes the table item, with the column id.
+var ItemSource = itemSource
+
+// ListTriggerGuards returns the statements that check the proofs of the table's triggers.
+func (t *Table) ListTriggerGuards() []string { return t.triggerGuards }

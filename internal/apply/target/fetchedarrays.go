@@ -51,9 +51,9 @@ func (b *builder) getFetchedSource() string {
 }
 
 // queueFetchedArrays is queueConfinedInputs for shape.fetchesArrays.
-func (w *Writer) queueFetchedArrays(t *Table, sql string, rowCount int) {
+func (w *Writer) queueFetchedArrays(t *Table, s *shape, sql string, rowCount int) {
 	w.useExecutor(t.executor)
-	w.joinCall(t.executor, w.getInputSize())
+	w.joinCall(t, s, w.getInputSize())
 	query := []byte("SELECT ")
 	comment := []byte(" -- types") // prepared statements are identified by their text
 	w.types = w.types[:0]

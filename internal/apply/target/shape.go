@@ -21,6 +21,7 @@ type shape struct {
 	hasUnchanged        bool // a mask has one byte for each column, which is 1 if the row keeps its value
 	hasTimeOffset       bool // all Inserts have an Operation.TimeOffset
 	isBackward          bool // finds rows by buildBackwardLookup
+	isBatched           bool // see Operation
 	isLocked            bool // an earlier statement has locked the rows
 	usesHints           bool // tries buildHintedLookup before the backward scan
 	reportsTIDs         bool // see buildReportingSource
@@ -38,6 +39,9 @@ type shape struct {
 }
 
 func (s *shape) hasNew() bool { return s.kinds&^(Delete|ProbeKey|lockRow|requireRow) != 0 }
+
+// canQuery reports whether code that the statement runs can plan queries of its own.
+func (t *Table) canQuery(s *shape) bool { return s.kinds&t.QueryKinds != 0 && !s.isBatched }
 
 // usesMerge applies to UPDATE and DELETE. PostgreSQL 18 fails a MERGE that it prunes at its start to a partition
 // with another column order.

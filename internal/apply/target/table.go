@@ -45,6 +45,16 @@ type Table struct {
 	QueryKinds OperationKind
 	// BarrierKinds has the kinds that need their own statement, in stream order with all others. It includes QueryKinds.
 	BarrierKinds OperationKind
+	// BatchedKinds has those of QueryKinds that accept Operation.IsBatched. The next five fields describe them.
+	BatchedKinds OperationKind
+	// OrderedKinds must run in stream order with those of all tables, and KeepsTriggerOrder reports that one statement can have several.
+	OrderedKinds      OperationKind
+	KeepsTriggerOrder bool
+	// SharedTimeKinds read the start time of the batch. VersionedKinds can also store that time in another table, so two
+	// transactions that change one row need different batches.
+	SharedTimeKinds, VersionedKinds OperationKind
+	// DeclaredKinds fire a trigger that the operator has declared row-local. It may read the start time of any batch.
+	DeclaredKinds OperationKind
 	// MayDeferTriggers reports that QueryKinds can leave deferred trigger events, and HasDeferrableTriggers that
 	// those can be the table's own.
 	MayDeferTriggers, HasDeferrableTriggers bool
@@ -67,6 +77,8 @@ type Table struct {
 
 	timeDefaults         []defaultRow
 	triggerKinds         OperationKind
+	triggerGuards        []string // see triggerProof
+	hasOnlyProvenCode    bool     // which changes no setting
 	hasColumnTriggers    bool
 	hasBeforeRowTriggers bool
 	hasCode              bool      // its statements can call a function that depends on search_path or the role
@@ -169,6 +181,8 @@ type Operation struct {
 	KeepsDeferrableKeys bool
 	// IsPrepared reports that the transaction will be prepared, and so must lock only the partitions that it changes.
 	IsPrepared bool
+	// IsBatched exempts the change from Table.IsolatedKinds. It requires Table.BatchedKinds, or a default that may read the start time of the batch.
+	IsBatched bool
 	// HasSeveralRoles leaves FireDeferredTriggers the connection's role, because one statement has one role.
 	HasSeveralRoles bool
 	// Transaction numbers the publisher's transactions from 1, and is negated if the row loses the key. Only for CountKey.

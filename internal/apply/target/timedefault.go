@@ -33,19 +33,18 @@ const defaultExpressionSQL = `coalesce((SELECT pg_catalog.substring(pg_catalog.p
 var timeDefaultPattern = regexp.MustCompile(`^(|\(|timezone\('[\w/+-]+'::text, )` +
 	`(now\(\)|transaction_timestamp\(\)|CURRENT_TIMESTAMP|LOCALTIMESTAMP)(|\(\d\))(|\)| AT TIME ZONE '[\w/+-]+'::text\))$`)
 
-// addTimeDefaults sets timeDefaults, unless an INSERT runs other code that can observe its transaction.
-func (t tableBuilder) addTimeDefaults(d *definition) {
-	var timeDefaults []defaultRow
-	for _, row := range d.defaults {
+// findTimeDefaults returns the defaults that can observe their transaction, unless one of them observes more than its start time.
+func (t *Table) findTimeDefaults() (timeDefaults []defaultRow, hasOtherDefaults bool) {
+	for _, row := range t.definition.defaults {
 		if t.Source.FindColumn(row.ColumnName) >= 0 {
 			continue
 		}
-		if t.QueryKinds&Insert != 0 || row.CanReadRole || !timeDefaultPattern.MatchString(row.Expression) {
-			return
+		if row.CanQuery || row.CanReadRole || !timeDefaultPattern.MatchString(row.Expression) {
+			return nil, true
 		}
 		timeDefaults = append(timeDefaults, row)
 	}
-	t.timeDefaults = timeDefaults
+	return timeDefaults, false
 }
 
 // AcceptsTimeOffset reports whether Operation.TimeOffset can exempt an operation of the kind from IsolatedKinds.

@@ -2,6 +2,8 @@ package target
 
 import (
 	"slices"
+
+	"pgfanout/internal/base/pg"
 )
 
 // A trigger, or the default of an unpublished column, is code of the subscriber that a change runs. This file
@@ -17,8 +19,18 @@ const (
 	triggerOnTruncate
 )
 
+// functionNameSQL is the unquoted name of a row of pg_proc, with its schema. It is bytea, because the connection's encoding can lack its characters.
+const functionNameSQL = `pg_catalog.convert_to(pg_catalog.concat((SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = pronamespace), '.', proname),
+  CASE WHEN pg_catalog.getdatabaseencoding() IN ('MULE_INTERNAL', 'SQL_ASCII') THEN pg_catalog.getdatabaseencoding() ELSE 'UTF8' END)`
+
 // triggersSQL selects the triggers that fire on replicated rows.
-const triggersSQL = `SELECT DISTINCT tgtype, tgattr::text <> '', tgdeferrable FROM pg_catalog.pg_trigger WHERE tgrelid = ANY ($2) AND tgenabled IN ('R', 'A')`
+const triggersSQL = `SELECT DISTINCT tgtype, tgattr::text <> '', tgdeferrable,
+  tgtype & 1 = 1 AND NOT tgdeferrable AND tgoldtable IS NULL AND tgnewtable IS NULL, (tgqual IS NULL OR tgqual::text !~ '\{(SQLVALUEFUNCTION|COERCEVIAIO) '
+    AND NOT EXISTS (SELECT FROM pg_catalog.pg_proc WHERE provolatile <> 'i'
+      AND oid = ANY (ARRAY(SELECT (pg_catalog.regexp_matches(tgqual::text, 'funcid (\d+)', 'g'))[1]::oid)))),
+  tgfoid, f.* FROM pg_catalog.pg_trigger, LATERAL (SELECT ` + functionNameSQL + `, xmin::text,
+    CASE WHEN prolang = (SELECT oid FROM pg_catalog.pg_language WHERE lanname = 'plpgsql') THEN pg_catalog.convert_to(prosrc, pg_catalog.getdatabaseencoding()) END FROM pg_catalog.pg_proc WHERE oid = tgfoid OFFSET 0) f
+WHERE tgrelid = ANY ($2) AND tgenabled IN ('R', 'A')`
 
 // hasDeferrableTriggersSQL covers the whole database, because a trigger can write any table.
 const hasDeferrableTriggersSQL = `EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgconstraint > 0 AND tgdeferrable AND tgenabled IN ('R', 'A'))`
@@ -27,6 +39,13 @@ type triggerRow struct {
 	Type          int16
 	HasColumnList bool
 	IsDeferrable  bool
+	// IsSimple reports a row trigger that is not deferrable, and has no transition table.
+	IsSimple              bool
+	HasImmutableCondition bool // or none
+	FunctionOID           pg.OID
+	FunctionName          []byte
+	FunctionVersion       string
+	FunctionSource        []byte // nil unless it is PL/pgSQL
 }
 
 var kindsByTriggerEvent = map[int16]OperationKind{triggerOnInsert: Insert, triggerOnDelete: Delete, triggerOnUpdate: Update, triggerOnTruncate: Truncate}
@@ -94,7 +113,9 @@ func (t tableBuilder) addSubscriberCode(d *definition) error {
 			}
 		}
 	}
-	t.addTimeDefaults(d)
+	if t.QueryKinds&Insert == 0 {
+		t.timeDefaults, _ = t.findTimeDefaults()
+	}
 	t.IsolatedKinds |= t.QueryKinds
 	t.BarrierKinds |= t.QueryKinds
 	t.IsSequential = t.IsSequential || t.QueryKinds != 0

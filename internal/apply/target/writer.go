@@ -2,6 +2,7 @@ package target
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 	"strings"
@@ -59,6 +60,7 @@ type Writer struct {
 	maxTimeOffset       int32
 	unguardedTables     map[*Table]bool
 	leafRecords         map[*Table]string // see addLeafRecord
+	triggerGuards       []string
 	omitsGuards         bool
 	usedExecutors       []*executor // one for each owner whose code can have deferred triggers
 	hasPrivilegedEvents bool        // other code can have done so
@@ -72,6 +74,7 @@ func (w *Writer) FinishTransaction() {
 	w.queuePartitionRecords()
 	w.queueLeafRecords()
 	w.finishGuards()
+	w.finishTriggerGuards()
 }
 
 // Write queues the statements for operations on one table, in order. No two of them may affect the
@@ -150,6 +153,9 @@ func (w *Writer) writeRows(t *Table, s shape, operations []Operation) error {
 	if operations[0].IsPrepared && !s.partition.isLeaf && slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind != Insert }) {
 		minArrayLength = max(minCopyRowCount, preparedRowsPerPartition*s.partition.memberCount)
 	}
+	if t.hasColumnTriggers && slices.ContainsFunc(operations, func(operation Operation) bool { return operation.HasUnchanged }) {
+		minArrayLength = math.MaxInt // see shape.unchangedColumns
+	}
 	if len(operations) >= minArrayLength || !operations[0].Kind.IsChange() {
 		return w.writeStatement(t, s, operations)
 	}
@@ -173,6 +179,9 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 		t.insertedCount.Add(uint64(len(operations)))
 	}
 	w.addLeafRecord(t, s.kinds)
+	if s.isBatched {
+		w.deferTriggerGuards(t)
+	}
 	if s.kinds != Insert {
 		s.sizeClass = t.getSizeClass()
 		s.isBackward = w.scansBackward(t, &s)
@@ -218,6 +227,7 @@ func (w *Writer) resizeValues(t *Table) {
 func (w *Writer) addToShape(t *Table, s *shape, operation *Operation) (err error) {
 	s.kinds |= operation.Kind
 	w.addTimeOffset(s, operation.TimeOffset)
+	s.isBatched = s.isBatched || operation.IsBatched
 	s.hasOld = s.hasOld || len(operation.Old) > 0
 	s.keepsDeferrableKeys = s.keepsDeferrableKeys || operation.KeepsDeferrableKeys
 	s.mayMatchOwnRow = s.mayMatchOwnRow || operation.MayMatchOwnRow && operation.Kind != Insert
@@ -235,7 +245,7 @@ func (t *Table) getSizeClass() uint8 {
 
 func (w *Writer) scansBackward(t *Table, s *shape) bool {
 	// Only plannerLookup guarantees that the order of a backward scan excludes a competitor.
-	hasCompetitor := t.keyIndex.hasCompetitor && s.kinds&t.QueryKinds == 0
+	hasCompetitor := t.keyIndex.hasCompetitor && !t.canQuery(s)
 	// The B-tree operators of an extension's type, such as hstore, need not be named >= and <=.
 	mayLackOperators := func(index int) bool {
 		columnType := t.Columns[index].columnType
@@ -247,7 +257,7 @@ func (w *Writer) scansBackward(t *Table, s *shape) bool {
 // choosePlannerMode keeps the current mode for a statement that has the same plan in all, since a change costs a statement.
 func (w *Writer) choosePlannerMode(t *Table, s *shape, isPrepared bool) plannerMode {
 	switch {
-	case s.kinds&t.QueryKinds != 0:
+	case t.canQuery(s):
 		return plannerDefault
 	case isPrepared && s.isSingleRow && s.kinds != Insert && !s.partition.isLeaf:
 		return plannerPruning
@@ -288,9 +298,9 @@ func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error
 	s.fetchesArrays = w.canFetchArrays(t, &s)
 	switch sql := t.getStatement(s, w.addPlanSize); {
 	case s.fetchesArrays:
-		w.queueFetchedArrays(t, sql, len(operations))
+		w.queueFetchedArrays(t, &s, sql, len(operations))
 	case t.IsConfined():
-		w.queueConfinedInputs(t, sql, len(operations))
+		w.queueConfinedInputs(t, &s, sql, len(operations))
 	default:
 		w.queueInputs(sql, len(operations))
 	}

@@ -148,7 +148,7 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 		return err
 	}
 	if err = errors.Join(c.checkOverlaps(ctx, conn, existing), c.checkConfinedFunctions(ctx, conn, existing), c.checkOwnership(ctx, conn, s, existing),
-		c.checkResyncConfirmations(ctx, conn, s, targets)); err != nil {
+		c.checkResyncConfirmations(ctx, conn, s, targets), c.checkRowLocalTriggers(ctx, conn, s.RowLocalTriggers)); err != nil {
 		return err
 	}
 	for index, reason := range reasons {

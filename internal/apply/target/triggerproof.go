@@ -1,0 +1,241 @@
+package target
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/triggersource"
+	"pgfanout/internal/base/pg"
+)
+
+// A trigger that reads no table, and cannot tell where its transaction ends, has the same effect in a batch. No catalog field says so, but
+// the source of a simple function proves it, together with the catalog rows of every object that a name in that source can denote. The proof
+// trusts the label IMMUTABLE, and that CHECK constraints are immutable. Each batch checks at its end that those rows are unchanged.
+
+// triggerEffects is what a proven trigger does besides computing its row.
+type triggerEffects uint8
+
+const (
+	// effectOrder makes the order of all calls visible, through a table, a sequence or the clock.
+	effectOrder triggerEffects = 1 << iota
+	// effectTime reads the start time of the subscriber's transaction.
+	effectTime
+	// effectInsert inserts into a table, which is not replicated, and has no trigger.
+	effectInsert
+)
+
+// builtInEffects has the built-in functions with an overload that is not immutable, which a proven trigger may call.
+var builtInEffects = func() map[string]triggerEffects {
+	effectsByName := map[string]triggerEffects{}
+	for effects, names := range map[triggerEffects]string{
+		0: `random gen_random_uuid uuidv4 current_database concat concat_ws format length text textanycat anytextcat quote_literal quote_nullable array_to_string
+			to_char to_date to_number to_timestamp to_tsvector timezone timestamp timestamptz date date_part date_trunc extract timestamptz_pl_interval timestamptz_mi_interval
+			to_json to_jsonb row_to_json array_to_json json_build_object jsonb_build_object json_build_array jsonb_build_array`,
+		effectOrder: "nextval clock_timestamp timeofday uuidv7",
+		effectTime:  "now transaction_timestamp statement_timestamp",
+	} {
+		for _, name := range strings.Fields(names) {
+			effectsByName[name] = effects
+		}
+	}
+	return effectsByName
+}()
+
+// triggerProof describes a trigger function that can share a batch.
+type triggerProof struct {
+	triggersource.Summary
+	effects  triggerEffects
+	guardSQL string // fails if the proof is outdated
+}
+
+// hashTriggerObjectsSQL has the first parameters of triggerObjectsSQL.
+const hashTriggerObjectsSQL = "pgfanout.hash_trigger_objects($1, $2, $3, $4)"
+
+// triggerObjectsSQL takes a trigger function, the names of the functions that it calls, and the schemas and names of the tables that it writes. It selects
+// the function's version, whether the objects are of the supported kinds, the built-in functions that are reachable and not immutable, and the hash of all objects.
+const triggerObjectsSQL = `WITH written AS (SELECT c.* FROM pgfanout.list_named_relations($3, $4) relation, LATERAL (SELECT * FROM pg_class WHERE oid = relation OFFSET 0) c),
+defaults(tree) AS (SELECT adbin::text FROM pg_attrdef WHERE adrelid = ANY (ARRAY(SELECT oid FROM written))),
+called AS (SELECT oid, proname, provolatile FROM pg_proc WHERE proname = ANY ($2::name[])
+  UNION ALL SELECT oid, proname, provolatile FROM pg_proc WHERE oid = ANY (ARRAY(SELECT (regexp_matches(tree, 'funcid (\d+)', 'g'))[1]::oid FROM defaults)))
+SELECT (SELECT xmin::text FROM pg_proc WHERE oid = $1::oid),
+  $2 <@ ARRAY(SELECT proname FROM called) AND $4 <@ ARRAY(SELECT relname FROM written) AND NOT EXISTS (
+    SELECT FROM called WHERE oid >= 16384 AND provolatile <> 'i'
+    UNION ALL SELECT FROM pg_proc WHERE provolatile <> 'i' AND NOT (provolatile = 's' AND prolang IN (12, 13))
+      AND oid = ANY (ARRAY(SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384))
+    UNION ALL SELECT FROM written w WHERE relkind <> 'r' OR relhasrules OR relrowsecurity OR EXISTS (
+      SELECT FROM pg_trigger WHERE tgrelid = w.oid AND tgenabled IN ('R', 'A')
+      UNION ALL SELECT FROM pg_inherits WHERE inhrelid = w.oid
+      UNION ALL SELECT FROM pgfanout.replicated_tables WHERE table_oid::oid = w.oid
+      UNION ALL SELECT FROM pg_attribute WHERE attrelid = w.oid AND attnum > 0 AND atttypid >= 16384 AND (SELECT typtype = 'd' FROM pg_type WHERE oid = atttypid))),
+  ARRAY(SELECT proname::text FROM called WHERE provolatile <> 'i' UNION SELECT 'now' FROM defaults WHERE tree ~ '\{SQLVALUEFUNCTION :op \d+ :type (?!19 |1082 )|\{COERCEVIAIO '),
+  ` + hashTriggerObjectsSQL
+
+// loadTriggerProofs sets triggerProofs in the definitions. It requires the store's functions.
+func loadTriggerProofs(ctx context.Context, conn *pgx.Conn, definitions []*definition) error {
+	proofs := map[pg.OID]*triggerProof{}
+	batch := &pgx.Batch{}
+	for _, d := range definitions {
+		d.triggerProofs = proofs
+		for _, trigger := range d.triggers {
+			if _, isQueued := proofs[trigger.FunctionOID]; !isQueued {
+				proofs[trigger.FunctionOID] = nil
+				queueTriggerProof(batch, trigger, proofs)
+			}
+		}
+	}
+	if batch.Len() == 0 {
+		return nil
+	}
+	return conn.SendBatch(ctx, batch).Close()
+}
+
+// queueTriggerProof adds the trigger's function to proofs once the batch has proven it.
+func queueTriggerProof(batch *pgx.Batch, trigger triggerRow, proofs map[pg.OID]*triggerProof) {
+	summary, isSupported := triggersource.Summarize(string(trigger.FunctionSource))
+	if !isSupported {
+		return
+	}
+	functionNames, schemaNames, tableNames := append([]string{}, summary.FunctionNames...), []string{}, []string{}
+	proof := &triggerProof{Summary: summary}
+	for _, table := range summary.InsertedTables {
+		schemaNames, tableNames = append(schemaNames, table.Namespace), append(tableNames, table.Name)
+		proof.effects = effectOrder | effectInsert
+	}
+	batch.Queue(triggerObjectsSQL, trigger.FunctionOID, functionNames, schemaNames, tableNames).QueryRow(func(row pgx.Row) error {
+		var version *string
+		var hash *int64
+		var mutableNames []string
+		if err := row.Scan(&version, &isSupported, &mutableNames, &hash); err != nil || !isSupported || version == nil || *version != trigger.FunctionVersion {
+			return err
+		}
+		for _, name := range mutableNames {
+			effects, isKnown := builtInEffects[name]
+			if !isKnown {
+				return nil
+			}
+			proof.effects |= effects
+		}
+		function := fmt.Sprintf("'%d'", trigger.FunctionOID)
+		proof.guardSQL = fmt.Sprintf("SELECT pgfanout.require_trigger_hash(%s, '%d', %s)", function, *hash,
+			strings.NewReplacer("$1", function, "$2", formatNames(functionNames), "$3", formatNames(schemaNames), "$4", formatNames(tableNames)).Replace(hashTriggerObjectsSQL))
+		proofs[trigger.FunctionOID] = proof
+		return nil
+	})
+}
+
+func formatNames(names []string) string {
+	literals := make([]string, len(names))
+	for index, name := range names {
+		literals[index] = pg.QuoteLiteral(name)
+	}
+	return "ARRAY[" + strings.Join(literals, ", ") + "]::pg_catalog.name[]"
+}
+
+// AllowBatchedTriggers sets the fields that Operation.IsBatched needs, before the first use of the table. It
+// treats the functions in rowLocalNames, which the operator has declared, like proven ones without effects.
+func (t *Table) AllowBatchedTriggers(rowLocalNames []string) {
+	d := t.definition
+	if t.refusesMerge || len(t.DeferrableKeys) > 0 || t.IsHypertable() {
+		return
+	}
+	var unprovenKinds, declaredKinds, insertingKinds, orderedBeforeKinds, orderedAfterKinds OperationKind
+	for _, trigger := range d.triggers {
+		kinds := trigger.getKinds()
+		if t.IsPartitioned() && kinds.IsChange() {
+			kinds |= Update // a row moves between partitions by DELETE and INSERT
+		}
+		proof := d.triggerProofs[trigger.FunctionOID]
+		isBefore := trigger.Type&triggerBefore != 0
+		// A declared function could defer the trigger of another table, which would then fire at the end of the batch.
+		if trigger.IsSimple && slices.Contains(rowLocalNames, string(trigger.FunctionName)) && (proof != nil || !t.MayDeferTriggers) {
+			declaredKinds |= kinds
+			continue
+		}
+		if proof == nil || !trigger.IsSimple || !trigger.HasImmutableCondition || isBefore && kinds&(Insert|Update) != 0 && t.mayChangeKeys(proof) {
+			unprovenKinds |= kinds
+			continue
+		}
+		t.triggerGuards = appendDistinct(t.triggerGuards, proof.guardSQL)
+		addKinds := func(destination *OperationKind, effect triggerEffects) {
+			if proof.effects&effect != 0 {
+				*destination |= kinds
+			}
+		}
+		addKinds(&t.SharedTimeKinds, effectTime)
+		addKinds(&insertingKinds, effectInsert)
+		if isBefore {
+			addKinds(&orderedBeforeKinds, effectOrder)
+		} else {
+			addKinds(&orderedAfterKinds, effectOrder)
+		}
+	}
+	if t.SharedTimeKinds != 0 {
+		t.VersionedKinds = insertingKinds
+	}
+	if timeDefaults, hasOtherDefaults := t.findTimeDefaults(); hasOtherDefaults {
+		unprovenKinds |= Insert
+	} else if timeDefaults != nil && t.QueryKinds&^declaredKinds&Insert != 0 {
+		t.SharedTimeKinds |= Insert
+	}
+	t.BatchedKinds = t.QueryKinds &^ unprovenKinds & (Insert | Update | Delete)
+	t.DeclaredKinds = declaredKinds
+	t.OrderedKinds = orderedBeforeKinds | orderedAfterKinds
+	// A statement fires its AFTER triggers at its end, and visits the partitions one after another.
+	t.KeepsTriggerOrder = (orderedBeforeKinds == 0 || orderedAfterKinds == 0) && !t.IsPartitioned()
+	t.hasOnlyProvenCode = declaredKinds == 0 && !slices.ContainsFunc(d.listWriteCode(t.Source), func(row ownerCodeRow) bool { return d.triggerProofs[row.FunctionOID] == nil })
+}
+
+// mayChangeKeys reports whether a BEFORE trigger can give a row other keys than those by which the planner has ordered its changes.
+func (t *Table) mayChangeKeys(proof *triggerProof) bool {
+	d := t.definition
+	if proof.MaySkipChange && t.HasOtherUniqueIndex {
+		return true
+	}
+	return slices.ContainsFunc(proof.AssignedColumns, func(name string) bool {
+		isRead := func(row indexRow) bool {
+			return (row.IsUnique || row.IsExclusion) && slices.Contains(row.ReadColumns, name)
+		}
+		isComputedFrom := func(row columnRow) bool {
+			return row.Name == name && row.IsComputedFrom && t.IsPartitioned() || row.IsGenerated && t.HasOtherUniqueIndex
+		}
+		return slices.Contains(t.matchColumns, t.Source.FindColumn(name)) || slices.ContainsFunc(d.indexes, isRead) || slices.ContainsFunc(d.columns, isComputedFrom) ||
+			t.Source.Bound != nil && t.Source.FindColumn(name) >= 0
+	})
+}
+
+func appendDistinct(texts []string, text string) []string {
+	if slices.Contains(texts, text) {
+		return texts
+	}
+	return append(texts, text)
+}
+
+// deferTriggerGuards makes FinishTransaction check the proofs of the table's triggers.
+func (w *Writer) deferTriggerGuards(t *Table) {
+	for _, sql := range t.triggerGuards {
+		w.triggerGuards = appendDistinct(w.triggerGuards, sql)
+	}
+}
+
+func (w *Writer) finishTriggerGuards() {
+	for _, sql := range w.triggerGuards {
+		w.Conn.Queue(sql)
+	}
+	w.triggerGuards = w.triggerGuards[:0]
+}
+
+// ListUnknownTriggerFunctions returns those of rowLocalNames that denote no trigger function.
+func ListUnknownTriggerFunctions(ctx context.Context, conn *pgx.Conn, rowLocalNames []string) ([]string, error) {
+	if len(rowLocalNames) == 0 {
+		return nil, nil
+	}
+	rows, _ := conn.Query(ctx, "SELECT "+functionNameSQL+" FROM pg_catalog.pg_proc WHERE prorettype = 'pg_catalog.trigger'::regtype") // CollectRows returns the error
+	existing, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
+	return slices.DeleteFunc(slices.Clone(rowLocalNames), func(name string) bool {
+		return slices.ContainsFunc(existing, func(function []byte) bool { return string(function) == name })
+	}), err
+}

@@ -1,0 +1,81 @@
+package target_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/format/schema"
+	"pgfanout/testbed/pgserver"
+)
+
+func describeBatching(table *target.Table) string {
+	var words []string
+	for index, kinds := range []target.OperationKind{table.BatchedKinds, table.OrderedKinds, table.SharedTimeKinds, table.VersionedKinds} {
+		if kinds&table.BatchedKinds&target.Update != 0 {
+			words = append(words, []string{"batched", "ordered", "time", "versioned"}[index])
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+func TestTriggersAreProvenBySourceAndCatalog(t *testing.T) {
+	const insertion = "INSERT INTO audit VALUES (1)"
+	cases := []struct{ statement, condition, setupSQL, expected string }{
+		{statement: "NEW.note := upper(OLD.note) || current_user", expected: "batched"},
+		{statement: "NEW.note := get_constant()", setupSQL: "CREATE FUNCTION get_constant() RETURNS int IMMUTABLE RETURN 1", expected: "batched"},
+		{statement: "NULL", condition: "WHEN (OLD.* IS DISTINCT FROM NEW.*)", setupSQL: "CREATE EXTENSION pg_trgm; CREATE EXTENSION citext", expected: "batched"},
+		{statement: "NEW.note := LOCALTIMESTAMP", expected: "batched time"},
+		{statement: "NEW.note := clock_timestamp()", expected: "batched ordered"},
+		{statement: insertion, setupSQL: "ALTER TABLE audit ADD number serial, ADD name text DEFAULT current_user", expected: "batched ordered"},
+		{statement: insertion, setupSQL: "ALTER TABLE audit ADD at timestamp DEFAULT now()", expected: "batched ordered time versioned"},
+		{statement: insertion, setupSQL: "ALTER TABLE audit ADD at timestamptz DEFAULT CURRENT_TIMESTAMP", expected: "batched ordered time versioned"},
+		{statement: "NEW.note := txid_current()"},
+		{statement: "NEW.note := set_config('a.b', 'c', true)"},
+		{statement: "NEW.note := absent()"},
+		{statement: "NEW.note := upper(1)", setupSQL: "CREATE FUNCTION upper(int) RETURNS int8 RETURN txid_current()"},
+		{statement: "NULL", setupSQL: "CREATE FUNCTION convert_item(item) RETURNS json RETURN to_json(txid_current()); CREATE CAST (item AS json) WITH FUNCTION convert_item"},
+		{statement: "NULL", condition: "WHEN (txid_current() > 0)"},
+		{statement: "NULL", setupSQL: "CREATE TRIGGER other AFTER UPDATE ON item EXECUTE FUNCTION observe(); ALTER TABLE item ENABLE ALWAYS TRIGGER other"},
+		{statement: "NEW.id := 1"},
+		{statement: "NEW.note := 1", setupSQL: "CREATE UNIQUE INDEX ON item (lower(note))"},
+		{statement: "RETURN NULL", setupSQL: "CREATE UNIQUE INDEX ON item (note)"},
+		{statement: "INSERT INTO absent VALUES (1)"},
+		{statement: "INSERT INTO item VALUES (1)"},
+		{statement: insertion, setupSQL: "CREATE SCHEMA other CREATE VIEW audit AS SELECT 1"},
+		{statement: insertion, setupSQL: "CREATE RULE notify AS ON INSERT TO audit DO ALSO NOTIFY a"},
+		{statement: insertion, setupSQL: "ALTER TABLE audit ENABLE ROW LEVEL SECURITY"},
+		{statement: insertion, setupSQL: "CREATE DOMAIN own_xid AS int8 DEFAULT txid_current(); ALTER TABLE audit ADD xid own_xid"},
+		{statement: insertion, setupSQL: "INSERT INTO pgfanout.replicated_tables VALUES (1, 'audit')"},
+		{statement: insertion, setupSQL: "CREATE TABLE parent (); ALTER TABLE audit INHERIT parent"},
+	}
+	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
+		conn := pgserver.StartForTest(t, pgserver.Options{Version: version}).ConnectForTest(t, "postgres")
+		if _, err := store.Open(t.Context(), conn, "copy"); err != nil {
+			t.Fatal(err)
+		}
+		for _, c := range cases {
+			pgserver.MustExec(t, conn, fmt.Sprintf(`SET search_path = public; DROP SCHEMA IF EXISTS public, other CASCADE; CREATE SCHEMA public;
+				CREATE TABLE item (id int8 PRIMARY KEY, note text); CREATE TABLE audit (id int);
+				CREATE FUNCTION observe() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$;
+				CREATE TRIGGER observe BEFORE UPDATE ON item FOR EACH ROW %s EXECUTE FUNCTION observe(); ALTER TABLE item ENABLE REPLICA TRIGGER observe; %s`,
+				c.statement, c.condition, c.setupSQL))
+			source := *target.ItemSource
+			source.Identity, source.Columns = schema.IdentityKey, slices.Clone(source.Columns)
+			source.Columns[0].IsKey = true
+			table, err := target.Load(t.Context(), conn, &source)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if table.AllowBatchedTriggers(nil); describeBatching(table) != c.expected {
+				t.Errorf("%+v: actual %q", c, describeBatching(table))
+			}
+			for _, sql := range table.ListTriggerGuards() {
+				pgserver.MustExec(t, conn, sql)
+			}
+		}
+	})
+}
