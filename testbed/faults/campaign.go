@@ -287,7 +287,7 @@ func (c *campaign) checkHistory(ctx context.Context, isHealthy bool) error {
 	err = errors.Join(coordinatorErr, record.Save(c.options.OutputDirectory),
 		os.WriteFile(filepath.Join(c.options.OutputDirectory, "lag.tsv"), []byte(history.FormatLag(record, 5*time.Second)), 0o644))
 	if isHealthy {
-		err = errors.Join(err, c.compareRows(ctx), c.comparePayments(ctx), c.checkLogs())
+		err = errors.Join(err, c.compareRows(ctx), c.comparePayments(ctx), c.checkTriggerCalls(ctx), c.checkLogs())
 		c.result.IsFinalStateChecked = true
 	}
 	return err

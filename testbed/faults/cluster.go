@@ -79,7 +79,7 @@ func createCluster(ctx context.Context, options Options) (_ *cluster, err error)
 	}
 	for _, s := range c.subscriptions {
 		topologyOptions.Subscriptions = append(topologyOptions.Subscriptions, topology.Subscription{
-			Name: s.Name, Publications: s.listPublications(), Schema: commonSQL + history.GetSchema(s.Publication), Keys: s.keys,
+			Name: s.Name, Publications: s.listPublications(), Schema: commonSQL + history.GetSchema(s.Publication) + options.getTriggersSQL(s.Name), Keys: s.keys,
 		})
 	}
 	c.Topology, err = topology.Create(ctx, topologyOptions)

@@ -21,10 +21,12 @@ const (
 	FeatureSettings history.Feature = "settings"
 	// FeatureWaits runs `pgfanout wait` continuously, and records each success as a claim.
 	FeatureWaits history.Feature = "waits"
+	// FeatureTriggers runs triggersSQL on one subscriber.
+	FeatureTriggers history.Feature = "triggers"
 )
 
 // Features lists all features.
-var Features = append([]history.Feature{FeatureOptions, FeatureSettings, FeatureWaits}, history.Features...)
+var Features = append([]history.Feature{FeatureOptions, FeatureSettings, FeatureWaits, FeatureTriggers}, history.Features...)
 
 const (
 	// roleName is the role of the daemons and commands on every server.
