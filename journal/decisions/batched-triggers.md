@@ -1,0 +1,37 @@
+# Triggers in batches
+
+## Problem
+
+Each transaction that fired a trigger was a subscriber transaction of its own. That gave 0.65x of built-in replication on a superuser's table, and 0.12x to 0.27x on an ordinary owner's, which also pays an
+[executor call](executor-calls.md). [Two searches](subscriber-triggers.md) had shown that no client reaches 1x with separate transactions: `BEGIN`, `UPDATE` and `COMMIT` alone take 41.7 µs, and built-in replication 28.
+So only fewer subscriber transactions can help.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Batch all triggers by default | Rejected. A trigger that acts once for each `txid_current()` silently loses versions, which is the bug that caused the isolation. |
+| Fuse the executor calls of a separate transaction | An earlier prototype: from 5.3 to 7.1 thousand txn/s, against 37 for built-in replication. Not repeated. |
+| Only a key that declares triggers row-local | An earlier prototype: 3.9x and 1.3x. It leaves the default at 0.12x. It is now `row_local_triggers`, and names functions, so that a new trigger is not declared by accident. |
+| Detect at run time that a trigger has observed its transaction | Not built. The server counts no call of a built-in function. |
+| Search the source for dangerous words | Release 0.1.0 did that, and missed cases. |
+| **Parse a subset of PL/pgSQL, and check every object that a name can denote** | Taken. Anything outside the subset stays isolated, so an omission costs only time. |
+
+The parser resolves no name. It lists the names, and the catalog query requires that *all* functions and tables of such a name, and all user-defined operators and casts, are harmless. The proof is thus independent of
+`search_path` and of overload resolution. `CREATE OR REPLACE FUNCTION` discards no plan of the table, so its guard cannot notice it. Each batch instead compares a hash of those catalog rows.
+
+## What a batch may change
+
+| Effect of the trigger | Treatment |
+|---|---|
+| None besides its row | Every version is written, in parallel batches. |
+| `INSERT`, a sequence or the clock | The changes keep their stream order. Consecutive ones of a table share a `MERGE`, which ends at a repeated row. Other tables stay parallel, because the written table is not replicated. |
+| `now()` | The batch has one time, and such batches use one connection, so that the times increase. |
+| `now()` and `INSERT` | A batch also ends before a transaction that changes one of its rows again, so a history table never has two versions of a row with one time. |
+
+The shared `now()` is the one visible difference from separate transactions. It is still the start of the transaction that makes the row visible. No way was found to give a trigger another `now()`: the
+[offsets of defaults](time-defaults.md) replace the expression in the statement, and a trigger overwrites that value. A batch must not mix both kinds of time, or a row is updated before its insertion.
+
+Audit triggers on several tables of one transaction still need a statement at each change of the table, because their common order is visible. Only the declaration removes that order.
+
+## Gain
