@@ -93,3 +93,11 @@ func TestDeclaredTriggerSharesBatchesInRowOrder(t *testing.T) {
 		t.Fatalf("check: expected a warning only about public.absent, actual %s", result.Stdout)
 	}
 }
+
+// The rows of a superuser's table are merged unless a change fires a trigger.
+func TestInsertTriggerSeesInsertedVersion(t *testing.T) {
+	top, subscriber := start(t, versionedTableSQL, formatTriggerSchema("AFTER INSERT", formatAuditInsert("NULL"))+"; REASSIGN OWNED BY app TO CURRENT_USER")
+	commitBacklog(t, top, formatVersions(1, 100))
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	requireText(t, subscriber.Database, "SELECT concat_ws(' ', count(*) FILTER (WHERE transaction_number = id), count(DISTINCT xmin::text) < 50) FROM audit", "100 t")
+}
