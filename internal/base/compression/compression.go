@@ -28,11 +28,18 @@ func GetMaxSize(size int) int { return encoder.MaxEncodedSize(size) }
 // decompressionSlack is spare capacity that lets the decoder copy in whole words.
 const decompressionSlack = 64
 
-// Decompress returns the size bytes of messages in payload, in buffer if that is large enough.
+// Decompress returns the size bytes of messages in a payload of Compress or CompressFast, in buffer if that is large enough.
 func Decompress(buffer, payload []byte, size int) ([]byte, error) {
+	if len(payload) > 0 && payload[0] == fastTag {
+		return decompressFast(buffer, payload[1:], size)
+	}
 	messages, err := decoder.DecodeAll(payload, largerow.GrowBuffer(buffer[:0], size+decompressionSlack))
 	if err == nil && len(messages) != size {
-		err = fmt.Errorf("the payload decodes to %d bytes, expected %d", len(messages), size)
+		err = newSizeError(len(messages), size)
 	}
 	return messages, err
+}
+
+func newSizeError(actual, expected int) error {
+	return fmt.Errorf("the payload decodes to %d bytes, expected %d", actual, expected)
 }

@@ -8,8 +8,8 @@
 //	| header sum u32 | payload sum u32 | size u32 | stored u32 | payload |
 //	+----------------+-----------------+----------+------------+---------+
 //
-// Both sums are CRC-32C, and the header's includes the block's index. The payload is a zstd frame of
-// stored bytes that decodes to size bytes of whole row messages.
+// Both sums are CRC-32C, and the header's includes the block's index. The payload has stored bytes, which decode
+// to size bytes of whole row messages. It is a result of compression.CompressFast, or before release 0.5.0 a zstd frame.
 package rowfile
 
 import (
@@ -28,7 +28,7 @@ const headerSize = 16
 // AppendBlock appends the block with the given index.
 func AppendBlock(dst, messages []byte, index int) []byte {
 	start := len(dst)
-	dst = compression.Compress(append(dst, make([]byte, headerSize)...), messages)
+	dst = compression.CompressFast(append(dst, make([]byte, headerSize)...), messages)
 	block := dst[start:]
 	binary.LittleEndian.PutUint32(block[4:], codec.ComputeChecksum(block[headerSize:]))
 	binary.LittleEndian.PutUint32(block[8:], uint32(len(messages)))
