@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
 
@@ -54,6 +55,9 @@ type aheadRow struct {
 	message   []byte
 	// The row's TOAST values are aheadBatch.values[valueStart:valueEnd].
 	valueStart, valueEnd int32
+	// isRun reports that message has all rows of a multi-insert, none of which has a TOAST value. The decoder then need not parse that record.
+	isRun     bool
+	isInBatch bool // rowChange.isInBatch of the last row
 }
 
 type aheadValue struct {
@@ -186,15 +190,28 @@ func (a *aheadBatch) convertRecords(records []wal.Record, predictor *relationPre
 			a.chunks, runs = runs[0].chunks, runs[1:]
 		}
 		changes, _ := a.parser.parseRows(record) // the decoder reports errors
-		for index := range changes {
-			if relation := predictor.predictRelation(changes[index].file); relation != nil && relation.Kind == catalog.KindTable {
-				a.convertRow(record.LSN, relation, &changes[index])
-			}
+		if len(changes) == 0 {
+			continue
+		}
+		if relation := predictor.predictRelation(changes[0].file); relation != nil && relation.Kind == catalog.KindTable {
+			a.convertRows(record.LSN, relation, changes)
 		}
 	}
 	clear(a.chunkRuns)
 	a.parser.releaseRecords()
 	a.encoder.message, a.chunks = nil, nil
+}
+
+// convertRows takes the rows of one record.
+func (a *aheadBatch) convertRows(recordLSN pg.LSN, relation *catalog.Relation, changes []rowChange) {
+	rowStart, valueStart, start := len(a.rows), len(a.values), len(a.storage)
+	for index := range changes {
+		a.convertRow(recordLSN, relation, &changes[index])
+	}
+	if len(changes) > 1 && len(a.rows)-rowStart == len(changes) && len(a.values) == valueStart {
+		run := aheadRow{recordLSN: recordLSN, relation: relation, message: a.storage[start:], isRun: true, isInBatch: changes[len(changes)-1].isInBatch}
+		a.rows = append(a.rows[:rowStart], run)
+	}
 }
 
 func (a *aheadBatch) convertRow(recordLSN pg.LSN, relation *catalog.Relation, change *rowChange) {
@@ -203,7 +220,9 @@ func (a *aheadBatch) convertRow(recordLSN pg.LSN, relation *catalog.Relation, ch
 	a.encoder.rowSizeLimit = cap(a.storage) - start
 	if len(change.old)+len(change.new) < a.encoder.rowSizeLimit && a.encoder.encodeRow(nil, relation, change) == nil {
 		a.storage = append(a.storage, a.encoder.message...) // copies nothing unless the encoder has reallocated
-		a.rows = append(a.rows, aheadRow{recordLSN, change.index, relation, a.storage[start:], int32(valueStart), int32(len(a.values))})
+		a.rows = append(a.rows, aheadRow{
+			recordLSN: recordLSN, index: change.index, relation: relation, message: a.storage[start:], valueStart: int32(valueStart), valueEnd: int32(len(a.values)),
+		})
 	}
 }
 
@@ -243,17 +262,32 @@ type aheadCursor struct {
 	values   []aheadValue
 }
 
+// findRow returns nil if a row was not converted ahead. The arguments of successive calls must not decrease.
+func (c *aheadCursor) findRow(recordLSN pg.LSN, index int) *aheadRow {
+	for len(c.rows) > 0 && (c.rows[0].recordLSN < recordLSN || c.rows[0].recordLSN == recordLSN && c.rows[0].index < index) {
+		c.rows = c.rows[1:]
+	}
+	if len(c.rows) == 0 || c.rows[0].recordLSN != recordLSN || c.rows[0].index != index {
+		return nil
+	}
+	return &c.rows[0]
+}
+
+// findAheadRun returns the change that stands for all rows of a record, if decodeRow would take their messages with takeAheadMessage.
+func (h *heapDecoder) findAheadRun(t *transaction, record *wal.Record) (run rowChange, exists bool) {
+	row := h.ahead.findRow(record.LSN, 0)
+	if row == nil || !row.isRun || len(row.message) > h.maxRowSize {
+		return run, false
+	}
+	run = rowChange{kind: entry.MessageInsert, file: record.GetBlock(0).File, isInBatch: row.isInBatch, isRun: true}
+	relation, err := h.mirror.Resolve(run.file, t.xid)
+	return run, err == nil && relation.Kind == catalog.KindTable && h.mirror.AddOrigin(relation, t.xid) == row.relation && h.mirror.IsPublishedFor(relation.OID, t.xid)
+}
+
 // takeAheadMessage returns the message of a published table's row, or nil unless that was converted ahead from the actual input.
 func (h *heapDecoder) takeAheadMessage(t *transaction, recordLSN pg.LSN, relation *catalog.Relation, change *rowChange) ([]byte, error) {
-	rows := h.ahead.rows
-	for len(rows) > 0 && (rows[0].recordLSN < recordLSN || rows[0].recordLSN == recordLSN && rows[0].index < change.index) {
-		rows = rows[1:]
-	}
-	if h.ahead.rows = rows; len(rows) == 0 {
-		return nil, nil
-	}
-	row := &rows[0]
-	if row.recordLSN != recordLSN || row.index != change.index || row.relation != relation || len(row.message) > h.maxRowSize {
+	row := h.ahead.findRow(recordLSN, change.index)
+	if row == nil || row.isRun != change.isRun || row.relation != relation || len(row.message) > h.maxRowSize {
 		return nil, nil
 	}
 	for _, value := range h.ahead.values[row.valueStart:row.valueEnd] {

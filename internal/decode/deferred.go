@@ -167,7 +167,7 @@ func (h *heapDecoder) convertForPrepare(t *transaction, subXIDs []pg.XID) error 
 	}
 	var converted buffer
 	var convertedSize int64
-	err := h.transactions.visitCommittedMessages(t, subXIDs, func(position, message entry.Message) error {
+	err := h.transactions.visitCommittedMessages(t, subXIDs, true, func(position, message entry.Message) error {
 		if message.GetKind() != messageDeferredRow {
 			return cmp.Or(h.transactions.buffers.write(&converted, position), h.transactions.buffers.write(&converted, message))
 		}

@@ -37,6 +37,9 @@ func (h *heapDecoder) decodeHeapRecord(t *transaction, record *wal.Record) error
 	case record.ResourceManager == wal.ManagerHeap && opcode == wal.OpcodeTruncate:
 		return h.decodeTruncate(t, record)
 	}
+	if run, exists := h.findAheadRun(t, record); exists {
+		return h.decodeRow(t, record, &run)
+	}
 	changes, err := h.parser.parseRows(record)
 	for index := 0; index < len(changes) && err == nil; index++ {
 		err = h.decodeRow(t, record, &changes[index])
@@ -126,7 +129,7 @@ func (h *heapDecoder) bufferRow(t *transaction, record *wal.Record, relation *ca
 	case change.isSpeculative:
 		return h.transactions.writeChange(&t.speculative, h.position, message)
 	}
-	return h.rowFiles.bufferChange(t, record.XID, h.position, message)
+	return h.rowFiles.bufferRun(t, record.XID, h.position, message)
 }
 
 // predictRelation tells the conversion of later batches the relation of a file, or nil to skip its rows.

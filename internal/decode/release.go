@@ -70,7 +70,8 @@ func (w *entryWriter) releaseTransaction(t *transaction, header *entry.Header, c
 		err = w.output.reserveSpace(int(size))
 		w.output.pending = t.changes.appendMemoryTo(w.output.pending)
 	} else {
-		err = w.transactions.visitCommittedMessages(t, w.transactionEnd.SubXIDs, func(position, message entry.Message) error {
+		acceptsRuns := len(w.omitter.selected) == 0
+		err = w.transactions.visitCommittedMessages(t, w.transactionEnd.SubXIDs, acceptsRuns, func(position, message entry.Message) error {
 			if w.omitter.omitMessage(unwrapRow(message)) {
 				return nil
 			}

@@ -91,7 +91,7 @@ func (w *rowFileWriter) separateUnpublishedRows(t *transaction, subXIDs []pg.XID
 		}
 		return w.transactions.buffers.write(&separated, entry.AppendRowBlock(nil, block))
 	}
-	err := w.transactions.visitCommittedMessages(t, subXIDs, func(position, message entry.Message) error {
+	err := w.transactions.visitCommittedMessages(t, subXIDs, false, func(position, message entry.Message) error {
 		table := t.findRowTable(message)
 		if table != nil && t.unpublished.isDiscarded(table.OID) {
 			return nil

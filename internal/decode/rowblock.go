@@ -76,6 +76,23 @@ func (w *rowFileWriter) bufferChange(t *transaction, xid pg.XID, position, messa
 	return w.transactions.writeChange(&t.changes, position, message)
 }
 
+// bufferRun has the effect of bufferChange for each message of a run; see maxRunSize. position belongs to the first.
+func (w *rowFileWriter) bufferRun(t *transaction, xid pg.XID, position, run []byte) error {
+	for ; ; position = nil {
+		size := entry.PeekMessageSize(run)
+		if err := w.bufferChange(t, xid, position, run[:size]); err != nil || size == len(run) {
+			return err
+		}
+		// The other rows follow that row into its buffer, unless they reach a limit.
+		switch run = run[size:]; {
+		case !t.isLarge && t.changes.getSize()+int64(len(run)) <= w.limits.largeTransactionSize:
+			return w.transactions.writeBuffer(&t.changes, run)
+		case t.isLarge && t.block.getSize() > 0 && t.block.getSize()+int64(len(run)) <= w.limits.blockSize:
+			return w.transactions.writeBuffer(&t.block, run)
+		}
+	}
+}
+
 // convertToLarge buffers the messages of t again, as those of a large transaction.
 func (w *rowFileWriter) convertToLarge(t *transaction) error {
 	messages := t.changes
@@ -85,11 +102,11 @@ func (w *rowFileWriter) convertToLarge(t *transaction) error {
 	t.isLarge = true
 	t.isPreviewGrowing = true
 	writerXID := t.xid
-	return w.transactions.visitMessages(&messages, func(xid pg.XID) { writerXID = xid }, func(position, message entry.Message) error {
+	return w.transactions.visitMessages(&messages, true, func(xid pg.XID) { writerXID = xid }, func(position, run entry.Message) error {
 		if w.transactions.find(writerXID) != t {
 			t.isPreviewGrowing = false // the subtransaction has rolled back, or was evicted
 		}
-		return w.bufferInLargeTransaction(t, writerXID, position, message)
+		return w.bufferRun(t, writerXID, position, run)
 	})
 }
 

@@ -15,6 +15,8 @@ type rowChange struct {
 	// isInBatch is true if the TOAST values that are buffered may belong to later rows.
 	isInBatch bool
 	index     int // among the rows of its record
+	// isRun marks a change without tuples that stands for all rows of its record; see aheadRow.
+	isRun bool
 }
 
 // rowParser holds the storage that parseRows reuses.

@@ -83,10 +83,27 @@ func (s *transactionStore) resetToastValues(t *transaction) {
 // changeVisitor receives a buffered message, and the Position message directly before it, which may be empty.
 type changeVisitor func(position, message entry.Message) error
 
-// visitCommittedMessages calls visit for each message that t itself wrote, or one of subXIDs.
-func (s *transactionStore) visitCommittedMessages(t *transaction, subXIDs []pg.XID, visit changeVisitor) error {
+// maxRunSize limits the runs of visitMessages. A run is one message, or consecutive row messages of one descriptor.
+const maxRunSize = 32 << 10
+
+// getRunSize returns the size of the run at the start of piece, whose first message has firstSize bytes.
+func getRunSize(piece []byte, firstSize int) int {
+	first, runSize := entry.Message(piece), firstSize
+	for first.GetKind().IsRow() {
+		next := entry.Message(piece[runSize:])
+		size := entry.PeekMessageSize(next)
+		if size == 0 || runSize+size > min(len(piece), maxRunSize) || !next.GetKind().IsRow() || entry.GetRowTable(next) != entry.GetRowTable(first) {
+			break
+		}
+		runSize += size
+	}
+	return runSize
+}
+
+// visitCommittedMessages is visitMessages for the messages that t itself wrote, or one of subXIDs.
+func (s *transactionStore) visitCommittedMessages(t *transaction, subXIDs []pg.XID, acceptsRuns bool, visit changeVisitor) error {
 	isCommitted := true
-	return s.visitMessages(&t.changes, func(writerXID pg.XID) {
+	return s.visitMessages(&t.changes, acceptsRuns, func(writerXID pg.XID) {
 		_, isListed := slices.BinarySearchFunc(subXIDs, writerXID, func(a, b pg.XID) int { return int(int32(a - b)) })
 		isCommitted = isListed || writerXID == t.xid
 	}, func(position, message entry.Message) error {
@@ -98,7 +115,8 @@ func (s *transactionStore) visitCommittedMessages(t *transaction, subXIDs []pg.X
 }
 
 // visitMessages calls setWriter for each writer message of a buffer, and visit for each other message but a Position.
-func (s *transactionStore) visitMessages(b *buffer, setWriter func(pg.XID), visit changeVisitor) error {
+// If acceptsRuns, visit can receive a run in place of a message.
+func (s *transactionStore) visitMessages(b *buffer, acceptsRuns bool, setWriter func(pg.XID), visit changeVisitor) error {
 	assembly := s.assembly
 	position := make([]byte, 0, entry.MaxPositionSize)
 	visitMessage := func(message entry.Message) (err error) {
@@ -115,6 +133,9 @@ func (s *transactionStore) visitMessages(b *buffer, setWriter func(pg.XID), visi
 	err := s.buffers.read(b, 0, b.getSize(), func(piece []byte) error {
 		for len(piece) > 0 {
 			if size := entry.PeekMessageSize(piece); len(assembly) == 0 && size > 0 && size <= len(piece) {
+				if acceptsRuns {
+					size = getRunSize(piece, size)
+				}
 				if err := visitMessage(piece[:size]); err != nil {
 					return err
 				}
