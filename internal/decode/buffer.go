@@ -63,8 +63,9 @@ type bufferPool struct {
 	writeScratch, readScratch []byte
 }
 
+// newBufferPool bounds one buffer so that, by default, a transaction becomes large before it reaches that bound.
 func newBufferPool(directory *directory, memoryBudget int64) bufferPool {
-	return bufferPool{directory: directory, memoryBudget: memoryBudget, maxMemorySize: max(memoryBudget/8, chunkSize)}
+	return bufferPool{directory: directory, memoryBudget: memoryBudget, maxMemorySize: max(memoryBudget/6, chunkSize)}
 }
 
 // write appends data to a buffer. It enforces the bound of one buffer; see evictBuffers for the budget.

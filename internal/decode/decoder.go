@@ -32,7 +32,7 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	// BufferSize is the memory budget of all buffers; 0 means DefaultBufferSize. One buffer gets at
-	// most an eighth of it.
+	// most a sixth of it.
 	BufferSize int64
 	// Output receives whole messages, which are valid only during the call: one message, or up to
 	// 256 KiB of them.
