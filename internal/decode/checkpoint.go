@@ -26,7 +26,7 @@ func (d *Decoder) StartCheckpoint() (*Checkpoint, error) {
 	if d.err != nil {
 		return nil, d.err
 	}
-	if err := d.recordFailure(errors.Join(d.reclaimSpillSpace(), d.rowFiles.compressor.writeBlocks(0))); err != nil {
+	if err := d.recordFailure(errors.Join(d.reclaimSpillSpace(), d.rowFiles.blocks.waitForBlocks(0))); err != nil {
 		return nil, err
 	}
 	for _, b := range d.transactions.listBuffers() {

@@ -150,6 +150,7 @@ func New(bootstrap *catalog.Bootstrap, options Options) (_ *Decoder, err error) 
 // Close releases the decoder's files. A checkpoint that is not yet committed can no longer be.
 func (d *Decoder) Close() error {
 	d.err = errClosed
+	_ = d.rowFiles.blocks.waitForBlocks(0) // no checkpoint refers to them
 	return d.directory.closeFiles(append(d.transactions.listFiles(), d.rowFiles.endedRowFiles...))
 }
 

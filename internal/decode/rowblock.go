@@ -1,14 +1,10 @@
 package decode
 
 import (
-	"slices"
-
-	"pgfanout/internal/base/compression"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/rowfile"
 	"pgfanout/internal/format/schema"
 )
 
@@ -49,7 +45,7 @@ type rowFileWriter struct {
 	directory    *directory
 	rowFileStore RowFileStore
 
-	compressor    blockCompressor
+	blocks        blockWriter
 	previews      previewList
 	endedRowFiles []*spillFile // see retireRowFiles
 	blockScratch  []byte
@@ -191,7 +187,7 @@ func (w *rowFileWriter) writeBlock(t *transaction, file *spillFile, id entry.Row
 	for _, table := range tables.list {
 		block.Tables = append(block.Tables, entry.BlockTable{ID: table.ID, OID: table.OID})
 	}
-	w.blockScratch, err = w.compressor.startBlock(file, w.blockScratch)
+	w.blockScratch, err = w.blocks.startBlock(file, w.blockScratch)
 	return block, err
 }
 
@@ -217,7 +213,7 @@ func (w *rowFileWriter) linkRowFile(file *spillFile, id entry.RowFile) error {
 		return nil
 	}
 	file.isLinked = true
-	if err := w.compressor.writeBlocks(0); err != nil {
+	if err := w.blocks.waitForBlocks(0); err != nil {
 		return err
 	}
 	file.preview.update(func() { file.preview.file = id })
@@ -239,53 +235,9 @@ func (w *rowFileWriter) retireRowFiles() error {
 	if len(w.endedRowFiles) == 0 {
 		return nil
 	}
-	err := w.compressor.writeBlocks(0)
+	err := w.blocks.waitForBlocks(0)
 	for ; len(w.endedRowFiles) > 0 && err == nil; w.endedRowFiles = w.endedRowFiles[1:] {
 		err = w.directory.retireFile(w.endedRowFiles[0])
 	}
 	return err
-}
-
-// maxQueuedBlockCount limits the blocks that are being compressed.
-const maxQueuedBlockCount = 2 * compression.Concurrency
-
-// blockCompressor compresses blocks on other goroutines. Its caller writes them, in order.
-type blockCompressor struct {
-	queue, free []*queuedBlock
-}
-
-type queuedBlock struct {
-	file               *spillFile
-	messages, encoding []byte
-	encoded            chan struct{}
-}
-
-// startBlock queues the next block of a file. It keeps messages, and returns an empty buffer in exchange.
-func (c *blockCompressor) startBlock(file *spillFile, messages []byte) ([]byte, error) {
-	block := popOrAllocate(&c.free)
-	spare := block.messages[:0]
-	*block = queuedBlock{file: file, messages: messages, encoding: block.encoding[:0], encoded: make(chan struct{})}
-	c.queue = append(c.queue, block)
-	index := file.blockCount
-	file.blockCount++
-	go func() {
-		block.encoding = rowfile.AppendBlock(block.encoding, messages, index)
-		close(block.encoded)
-	}()
-	return spare, c.writeBlocks(maxQueuedBlockCount)
-}
-
-// writeBlocks writes the oldest blocks until at most remainingCount are queued.
-func (c *blockCompressor) writeBlocks(remainingCount int) error {
-	for len(c.queue) > remainingCount {
-		block := c.queue[0]
-		<-block.encoded
-		c.queue = slices.Delete(c.queue, 0, 1)
-		c.free = append(c.free, block)
-		if err := block.file.appendBytes(block.encoding, len(block.encoding)); err != nil {
-			return err
-		}
-		block.file.preview.update(func() { block.file.preview.writtenCount++ })
-	}
-	return nil
 }

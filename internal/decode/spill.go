@@ -32,6 +32,7 @@ type spillFile struct {
 
 	// The remaining fields describe a row file.
 	blockCount int
+	nextOffset chan int64 // receives the end of the last block once that is compressed; nil before the first
 	// isSealed is true after Restore. The log may have linked the file, so it must keep the blocks that
 	// follow the checkpoint.
 	isSealed bool
@@ -93,15 +94,19 @@ func (f *spillFile) appendExtent(encoded []byte, previousOffset int64) (int64, e
 	binary.LittleEndian.PutUint32(encoded[8:], uint32(len(data)))
 	binary.LittleEndian.PutUint64(encoded[12:], uint64(previousOffset))
 	binary.LittleEndian.PutUint32(encoded, computeHeaderChecksum(encoded, offset))
-	return offset, f.appendBytes(encoded, len(data))
-}
-
-func (f *spillFile) appendBytes(encoded []byte, liveSize int) error {
-	if _, err := f.file.WriteAt(encoded, f.size); err != nil {
-		return fmt.Errorf("write %s: %w", f.path, err)
+	if err := f.writeAt(encoded, offset); err != nil {
+		return offset, err
 	}
 	f.size += int64(len(encoded))
-	f.liveSize += int64(liveSize)
+	f.liveSize += int64(len(data))
+	return offset, nil
+}
+
+// writeAt may run on any goroutine.
+func (f *spillFile) writeAt(encoded []byte, offset int64) error {
+	if _, err := f.file.WriteAt(encoded, offset); err != nil {
+		return fmt.Errorf("write %s: %w", f.path, err)
+	}
 	return nil
 }
 
