@@ -3,9 +3,12 @@ package decode
 import (
 	"bytes"
 	"math/rand/v2"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/base/vfs/vfstest"
 	"pgfanout/testbed/pgserver"
 )
@@ -86,5 +89,47 @@ func TestMessageFromOtherToastValueIsNotUsed(t *testing.T) {
 	requireNoError(t, r.Decode(&r.batch))
 	if !bytes.Equal(expected.messages, r.messages) {
 		t.Error("the output differs from that of a serial conversion")
+	}
+}
+
+// The rows of a COPY are buffered in runs, which must divide into the same blocks as single rows.
+func TestRunsDoNotChangeRowFiles(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, pgserver.Options{}, `
+	CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE items (id int, mood mood, body text); CREATE TABLE other (LIKE items)
+	ALTER TABLE items ALTER body SET STORAGE EXTERNAL`)
+	path := "'" + f.server.Directory + "/rows'"
+	f.runScript(strings.NewReplacer("ITEMS", "COPY items (id, body) FROM "+path, "OTHER", "COPY other (id, body) FROM "+path).Replace(`
+	ALTER TABLE items ALTER mood SET DEFAULT 'calm'
+	COPY (SELECT n, repeat('x', CASE WHEN n % 997 = 0 THEN 5000 ELSE n % 50 END) FROM generate_series(1, 3000) n) TO ` + path + `
+	a> BEGIN; ITEMS; OTHER; SAVEPOINT s; ITEMS; ROLLBACK TO s
+	ITEMS WHERE id < 500
+	a> ITEMS; COMMIT
+	ALTER TYPE mood RENAME VALUE 'calm' TO 'quiet'
+	BEGIN; ITEMS; ALTER TABLE items ADD added int DEFAULT 1; ITEMS; PREPARE TRANSACTION 'large'
+	COMMIT PREPARED 'large'`))
+	plain := f.decodeAll()
+	plain.compareWithPgoutput(4)
+	var expectedFiles []byte
+	for depth := range 4 {
+		r := f.startLoggedRun()
+		r.limits.largeTransactionSize, r.limits.blockSize = 50_000, 20_000
+		r.feedPipelined(rand.New(rand.NewPCG(uint64(depth), 0)), 1+2*depth, func() bool { return depth > 0 })
+		r.readLog()
+		var actualFiles []byte
+		for _, name := range r.listRowFiles() {
+			data, err := vfs.ReadFile(r.filesystem, filepath.Join(logDirectory, name))
+			requireNoError(t, err)
+			actualFiles = append(actualFiles, data...)
+		}
+		if depth == 0 {
+			expectedFiles = actualFiles
+		}
+		if !bytes.Equal(r.messages, plain.messages) || len(actualFiles) == 0 || !bytes.Equal(actualFiles, expectedFiles) {
+			t.Errorf("depth %d: the entries or the row files differ from those of a serial conversion", depth)
+		}
+		if depth > 0 && r.heap.aheadRowCount == 0 {
+			t.Errorf("depth %d: expected rows that were converted ahead", depth)
+		}
 	}
 }

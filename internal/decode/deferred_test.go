@@ -65,3 +65,18 @@ func TestUnpublishedRowIsConvertedOnlyIfNeeded(t *testing.T) {
 	}
 	r.requireSummary("c S", `c I id="1"`, "p large")
 }
+
+// Without a subtransaction or a spill, the buffer of a small transaction is otherwise output as it is.
+func TestSmallTransactionConvertsItsDeferredRows(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, pgserver.Options{}, "CREATE TABLE items (id text); CREATE TABLE other (id text)")
+	f.runScript(`DROP PUBLICATION oracle_5
+	INSERT INTO other VALUES ('1')
+	a> BEGIN; INSERT INTO items VALUES ('2')
+	CREATE PUBLICATION late FOR TABLE items
+	a> COMMIT`)
+	f.readWAL()
+	r := f.startRun(vfstest.NewMemory(), 0)
+	requireNoError(t, r.feedRemainder())
+	r.requireSummary("c S", `c I id="1"`, "c S", `c I id="2"`)
+}
