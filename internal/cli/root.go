@@ -106,7 +106,7 @@ Exit codes: 0 success, 1 error, 2 wrong usage, 3 slot lost, 4 applier superseded
 	addGroup(root, "Run:", a.newUpCommand(), a.newRelayCommand(), a.newApplyCommand())
 	addGroup(root, "Observe:", a.newStatusCommand(), a.newWaitCommand(), a.newVerifyCommand(), a.newDumpCommand())
 	addGroup(root, "Repair:", a.newRepairCommand(), a.newSkipCommand(), a.newResyncCommand(), a.newDropCommand())
-	addGroup(root, "Move in and out:", a.newAdoptCommand(), a.newPromoteCommand(), a.newUninstallCommand())
+	addGroup(root, "Move in and out:", a.newAdoptCommand(), a.newUpgradePublisherCommand(), a.newPromoteCommand(), a.newUninstallCommand())
 	return root
 }
 

@@ -37,7 +37,9 @@ func (d *Decoder) StartCheckpoint() (*Checkpoint, error) {
 		}
 	}
 	contents := d.encodeState(binary.LittleEndian.AppendUint32([]byte(checkpointMagic), checkpointVersion)).AppendChecksum()
-	return d.directory.newCheckpoint(d.GetPosition(), contents, d.transactions.listFiles()), nil
+	checkpoint := d.directory.newCheckpoint(d.GetPosition(), contents, d.transactions.listFiles())
+	checkpoint.Shutdown = d.GetShutdown()
+	return checkpoint, nil
 }
 
 // Restore returns a decoder at the position of the checkpoint that was last committed in the directory.

@@ -65,6 +65,7 @@ type Decoder struct {
 	limits          limits // defaultLimits, except in tests
 
 	recordsAnnotations bool
+	clusterChange      clusterChange
 	connectPublisher   publisherConnector // nil before CompleteDefinitions
 
 	reader         *wal.Reader        // belongs to Parse, and may be ahead of cursor
@@ -333,6 +334,7 @@ func (d *Decoder) decodeControlRecord(record *wal.Record) error {
 		redoLSN, err := wal.ParseRedoLSN(record)
 		if err == nil {
 			d.mirror.EvictPages(redoLSN, d.standbyRedoLSN)
+			err = d.clusterChange.recordCheckpoint(record)
 		}
 		return err
 	case wal.OpcodeParameterChange:

@@ -20,6 +20,7 @@ var errClosed = errors.New("the decoder is closed")
 // Checkpoint is a decoder's state at Position. It has no effect until Commit, and may be dropped.
 type Checkpoint struct {
 	Position pg.Position
+	Shutdown pg.Shutdown // see Decoder.GetShutdown
 
 	directory  *directory
 	sequence   int64

@@ -38,7 +38,8 @@
 // WAL position, the open and prepared transactions, the catalog mirror, and from version 2 the recent
 // commits whose changes were omitted. Version 3 adds the row files and discarded tables of each transaction.
 // In version 4, their descriptors can have a schema.Origin, and a flag marks those that an earlier version began.
-// From version 6, a buffer can hold deferred rows and annotations (annotation.go), and the body has the replication origins.
+// From version 6, a buffer can hold deferred rows and annotations (annotation.go), and the body has the replication origins
+// and the state of a major upgrade (clusterchange.go).
 //
 //	+------------------+-------------+------+---------------------------------+
 //	| "pgfanout-dckp"  | version u32 | body | CRC-32C of all that precedes u32|

@@ -34,7 +34,8 @@ func (d *Decoder) encodeState(dst []byte) codec.Parts {
 	dst = codec.AppendList(codec.AppendList(dst, tables.list, schema.AppendTable), d.transactions.list, appendTransaction)
 	mirror := d.mirror.EncodeCheckpoint()
 	dst = codec.AppendInteger(d.transactions.appendSubtransactions(dst), mirror.GetSize())
-	return slices.Concat(codec.Parts{dst}, mirror, codec.Parts{d.origins.AppendState(d.openXIDs.appendState(d.entries.omitter.appendState(nil)))})
+	tail := d.origins.AppendState(d.openXIDs.appendState(d.entries.omitter.appendState(nil)))
+	return slices.Concat(codec.Parts{dst}, mirror, codec.Parts{d.clusterChange.appendState(appendRenumbering(tail, d.cluster.Renumbering))})
 }
 
 func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
@@ -78,6 +79,8 @@ func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	if version >= 6 {
 		d.openXIDs.readState(r)
 		d.origins = catalog.ReadReplicationOrigins(r)
+		d.cluster.Renumbering = pg.Renumbering{ServerID: codec.ReadInteger[pg.SystemID](r), TimelineOffset: codec.ReadInteger[pg.TimelineID](r)}
+		d.clusterChange.readState(r)
 	}
 	if err := r.Finish(); err != nil {
 		return err
@@ -93,6 +96,10 @@ func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	mirror, err := catalog.ReadCheckpoint(encodedMirror)
 	d.setCatalog(database, mirror)
 	return err
+}
+
+func appendRenumbering(dst []byte, renumbering pg.Renumbering) []byte {
+	return codec.AppendInteger(codec.AppendInteger(dst, renumbering.ServerID), renumbering.TimelineOffset)
 }
 
 func appendSpillFile(dst []byte, file *spillFile) []byte {

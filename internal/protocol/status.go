@@ -55,6 +55,9 @@ type RelayStatus struct {
 	ArchiveError string `json:"archive_error,omitzero"`
 	// StandbyWarning is why the relay decodes WAL that the publisher's standbys lack, or empty.
 	StandbyWarning string `json:"standby_warning,omitzero"`
+	// IsUpgradePrepared is true if the relay decodes its primary's next shutdown for a major upgrade. Shutdown is set while its data ends there.
+	IsUpgradePrepared bool        `json:"upgrade_prepared,omitzero"`
+	Shutdown          pg.Shutdown `json:"shutdown,omitzero"`
 	// BootstrapID identifies the bootstrap from which the change log descends.
 	BootstrapID int64         `json:"lineage,string"`
 	SystemID    pg.SystemID   `json:"system_id,string"`

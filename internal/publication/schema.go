@@ -34,6 +34,10 @@ func (f *Filter) applySchema(message entry.Message) (change *schema.Change, effe
 	if err != nil {
 		return nil, effect, err
 	}
+	if change.IsComplete { // a major upgrade of the publisher has described the same schema anew
+		f.state, f.slice = next, newLazySlice(next, f.publications)
+		return change, transition{replaced: newSlice()}, nil
+	}
 	return change, f.applyChange(change, next), nil
 }
 
@@ -46,7 +50,7 @@ func (s *sliceState) applyChange(change *schema.Change, next *schema.State) tran
 
 func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error) {
 	change, effect, err := f.applySchema(message)
-	if err != nil || f.isFixed {
+	if err != nil || f.isFixed || change.IsComplete {
 		return dst, err
 	}
 	f.details.previousStableLSN = f.stableLSN

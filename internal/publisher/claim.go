@@ -42,13 +42,14 @@ func ReadClaim(ctx context.Context, conn *pgx.Conn) (Claim, error) {
 
 // ReplaceClaim stores next if the claim still equals previous. In the same transaction it marks
 // every slot that needs log as lost, because the log of a new bootstrap omits earlier transactions.
+// An empty lostReason keeps the slots, for a bootstrap that continues the log.
 func ReplaceClaim(ctx context.Context, conn *pgx.Conn, previous, next Claim, lostReason string) error {
 	const query = `
 		WITH claimed AS (
 			UPDATE pgfanout.bootstrap SET lineage = $3, relay = $4, is_complete = $5 WHERE lineage = $1 AND is_complete = $2 RETURNING 1
 		), lost AS (
 			UPDATE pgfanout.slots SET state = $6, lost_reason = $7, lost_lsn = restart_lsn
-			WHERE state <> $6 AND restart_lsn <> '0/0' AND EXISTS (SELECT FROM claimed)
+			WHERE $7 <> '' AND state <> $6 AND restart_lsn <> '0/0' AND EXISTS (SELECT FROM claimed)
 		)
 		SELECT EXISTS (SELECT FROM claimed)`
 	var isReplaced bool

@@ -12,9 +12,14 @@ import (
 // The epoch is the comment of pgfanout.relays. A new table or column would stop every built-in subscription to
 // FOR ALL TABLES. A comment also is readable without a lock or a privilege, and before the schema exists.
 
-const epochExpression = `coalesce((SELECT substring(description FROM '^epoch ([0-9]{1,18})$')::int8 FROM pg_catalog.pg_description
-	WHERE classoid = 'pg_catalog.pg_class'::regclass AND objsubid = 0 AND objoid = (SELECT oid FROM pg_catalog.pg_class
-		WHERE relname = 'relays' AND relnamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = 'pgfanout'))), 0)`
+var epochExpression = `coalesce(substring(` + formatCommentExpression("relays") + ` FROM '^epoch ([0-9]{1,18})$')::int8, 0)`
+
+// formatCommentExpression returns the SQL for the comment of a table of the schema pgfanout, or for an empty string.
+func formatCommentExpression(table string) string {
+	return `coalesce((SELECT description FROM pg_catalog.pg_description
+		WHERE classoid = 'pg_catalog.pg_class'::regclass AND objsubid = 0 AND objoid = (SELECT oid FROM pg_catalog.pg_class
+			WHERE relname = '` + table + `' AND relnamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = 'pgfanout'))), '')`
+}
 
 // RaiseEpoch durably gives conn's server at least minEpoch, and returns its epoch.
 func RaiseEpoch(ctx context.Context, conn *pgx.Conn, minEpoch pg.PublisherEpoch) (epoch pg.PublisherEpoch, err error) {

@@ -95,8 +95,16 @@ func (h History) FindFork(other History) pg.LSN {
 	return forkLSN
 }
 
-// ReadHistory returns the history of one of the host's timelines.
-func (h *Host) ReadHistory(ctx context.Context, timeline pg.TimelineID) (History, error) {
+// ReadHistory returns the history of the host, which is a primary with the given status.
+func (h *Host) ReadHistory(ctx context.Context, status HostStatus) (History, error) {
+	history, err := h.readServerHistory(ctx, status.ToServerTimeline(status.Timeline))
+	if err != nil {
+		return nil, err
+	}
+	return status.Upgrade.extendHistory(history), nil
+}
+
+func (h *Host) readServerHistory(ctx context.Context, timeline pg.TimelineID) (History, error) {
 	if timeline == 1 {
 		return parseHistory("", timeline)
 	}

@@ -81,6 +81,9 @@ func ParseHosts(dsn string) ([]*Host, error) {
 	return hosts, nil
 }
 
+// GetHost returns the host of a connection that Connect has opened for dsn.
+func GetHost(dsn string, conn *pgx.Conn) *Host { return &Host{dsn: dsn, config: conn.Config()} }
+
 func (h *Host) String() string {
 	return net.JoinHostPort(h.config.Host, strconv.Itoa(int(h.config.Port)))
 }

@@ -77,11 +77,14 @@ func ReadStartTime(ctx context.Context, conn *pgx.Conn) (pg.Timestamp, error) {
 // ReadInsertPosition returns the timeline and the LSN at which a primary inserts WAL. The LSN may
 // follow a page header instead of a record.
 func ReadInsertPosition(ctx context.Context, conn *pgx.Conn) (timeline pg.TimelineID, lsn pg.LSN, err error) {
-	const query = `SELECT ` + sqlconn.TimelineExpression + `, (pg_current_wal_insert_lsn() - '0/0')::int8`
-	if err := conn.QueryRow(ctx, query).Scan(&timeline, &lsn); err != nil {
+	query := `SELECT ` + sqlconn.TimelineExpression + `, (pg_current_wal_insert_lsn() - '0/0')::int8, system_identifier, ` +
+		formatCommentExpression(upgradeTable) + ` FROM pg_control_system()`
+	var serverID int64
+	var upgradeComment string
+	if err := conn.QueryRow(ctx, query).Scan(&timeline, &lsn, &serverID, &upgradeComment); err != nil {
 		return 0, 0, fmt.Errorf("read the WAL insert position: %w", err)
 	}
-	return timeline, lsn, nil
+	return timeline + parseUpgrade(upgradeComment, pg.SystemID(serverID)).getRenumbering().TimelineOffset, lsn, nil
 }
 
 // ExportedSnapshot is a snapshot that other connections can import while its transaction lasts.

@@ -38,7 +38,8 @@ const (
 // ErrTimelineEnded reports that the stream has reached the fork of the next timeline.
 var ErrTimelineEnded = errors.New("end of timeline")
 
-var errServerStopped = errors.New("the publisher ended the WAL stream because it is shutting down")
+// ErrServerStopped reports that the stream has delivered all WAL of a clean shutdown.
+var ErrServerStopped = errors.New("the publisher ended the WAL stream because it is shutting down")
 
 // WALStream receives the WAL of one timeline. It reports no flush position, so the server never
 // treats it as a synchronous standby, and a fast shutdown waits only until the WAL is received.
@@ -53,7 +54,7 @@ type WALStream struct {
 	messageCount  int
 }
 
-// StartWALStream starts physical replication at start. It returns once the server has sent the WAL
+// StartWALStream starts physical replication at start, on a timeline with the server's own number. It returns once the server has sent the WAL
 // at start, or has confirmed that there is none yet. The stream lasts until Close or until ctx is
 // done. The error has sqlconn.CodeUndefinedFile if the server has removed that WAL.
 func (h *Host) StartWALStream(ctx context.Context, timeline pg.TimelineID, start pg.LSN) (*WALStream, error) {
@@ -192,7 +193,7 @@ func (s *WALStream) readMessage() error {
 	case kind == 'c': // CopyDone
 		return ErrTimelineEnded
 	case kind == 'C': // CommandComplete
-		return errServerStopped
+		return ErrServerStopped
 	case kind == 'E':
 		var response pgproto3.ErrorResponse
 		if err := response.Decode(body); err != nil {

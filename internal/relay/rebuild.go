@@ -35,10 +35,11 @@ const repairRetryInterval = time.Minute
 // rebuildData replaces data that cannot continue. It copies a peer's if it can. It bootstraps only if no relay has
 // ever completed a bootstrap, or if every peer states that it cannot continue either and no slot retains log.
 func (p *replicator) rebuildData(ctx context.Context, primary hosts.Primary, claim publisher.Claim) error {
-	if !claim.IsComplete {
-		if claim.IsRelayRunning && claim.Relay != p.name {
-			return fmt.Errorf("%w: relay %s is loading the catalog", errWaitingForPeer, claim.Relay)
-		}
+	if err := p.requireNoRunningClaimant(claim); err != nil {
+		return err
+	}
+	// An incomplete claim has lost the slots, unless it continues the log after a major upgrade.
+	if !claim.IsComplete && (primary.Status.Upgrade == nil || p.requireNoRetainingSlot(ctx, nil) == nil) {
 		return p.bootstrapData(ctx, primary, claim)
 	}
 	var waitErr error
@@ -47,7 +48,7 @@ func (p *replicator) rebuildData(ctx context.Context, primary hosts.Primary, cla
 	for _, candidate := range polled {
 		switch {
 		case candidate.Err != nil:
-			waitErr = fmt.Errorf("%w, whose data it needs: %w; if that relay is gone, remove it from the configuration", errWaitingForPeer, candidate.Err)
+			waitErr = newUnreachablePeerError(candidate)
 		case candidate.CanSupplyData(claim.BootstrapID, primary.Status.GetIncarnation()):
 			if source == nil || candidate.Status.FloorLSN < source.Status.FloorLSN {
 				source = &candidate
@@ -68,6 +69,17 @@ func (p *replicator) rebuildData(ctx context.Context, primary hosts.Primary, cla
 		return err
 	}
 	return p.bootstrapData(ctx, primary, claim)
+}
+
+func (p *replicator) requireNoRunningClaimant(claim publisher.Claim) error {
+	if !claim.IsComplete && claim.IsRelayRunning && claim.Relay != p.name {
+		return fmt.Errorf("%w: relay %s is loading the catalog", errWaitingForPeer, claim.Relay)
+	}
+	return nil
+}
+
+func newUnreachablePeerError(peer peers.Peer) error {
+	return fmt.Errorf("%w, whose data it needs: %w; if that relay is gone, remove it from the configuration", errWaitingForPeer, peer.Err)
 }
 
 // addArchiveFailure keeps a failure of the archive visible beside another cause of waiting.
@@ -129,20 +141,22 @@ func (p *replicator) finishRebuild() error {
 
 // clearData is datastore.Store.Clear for the whole data directory.
 func (p *replicator) clearData(primary hosts.Primary, bootstrapID int64) error {
-	if err := p.discardToastValues(primary, 0); err != nil {
+	if err := p.discardToastValues(primary, p.findUpgradeLSN(primary)); err != nil {
 		return err
 	}
 	return p.store.Clear(primary, bootstrapID)
 }
 
 func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, previous publisher.Claim) error {
-	claim := publisher.Claim{BootstrapID: 1 + rand.Int64N(math.MaxInt64), Relay: p.name}
-	if err := p.replaceClaim(ctx, previous, claim); err != nil {
+	claim, err := p.claimBootstrap(ctx, previous, p.describeLoss())
+	if err != nil {
 		return err
 	}
-	p.health.setState(protocol.RelayBootstrapping, nil, nil)
 	if previous.IsComplete {
 		p.logger.Warn("no relay can continue, and no slot retains the change log", "reason", p.unusableErr)
+	}
+	if err := p.removePreparation(ctx, primary); err != nil {
+		return err
 	}
 	p.logger.Info("loading the publisher's catalog")
 	if err := p.clearData(primary, claim.BootstrapID); err != nil {
@@ -152,9 +166,7 @@ func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, p
 	if err != nil {
 		return err
 	}
-	completed := claim
-	completed.IsComplete = true
-	if err := p.replaceClaim(ctx, claim, completed); err != nil {
+	if err := p.completeClaim(ctx, claim, p.describeLoss()); err != nil {
 		return err
 	}
 	// The log holds every transaction that the bootstrap's snapshot lacks, so its start is the oldest active LSN.
@@ -165,12 +177,28 @@ func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, p
 	return p.finishRebuild()
 }
 
-func (p *replicator) replaceClaim(ctx context.Context, previous, next publisher.Claim) error {
+// claimBootstrap and completeClaim take the lostReason of publisher.ReplaceClaim.
+func (p *replicator) claimBootstrap(ctx context.Context, previous publisher.Claim, lostReason string) (publisher.Claim, error) {
+	claim := publisher.Claim{BootstrapID: 1 + rand.Int64N(math.MaxInt64), Relay: p.name}
+	if err := p.replaceClaim(ctx, previous, claim, lostReason); err != nil {
+		return claim, err
+	}
+	p.health.setState(protocol.RelayBootstrapping, nil, nil)
+	return claim, nil
+}
+
+func (p *replicator) completeClaim(ctx context.Context, claim publisher.Claim, lostReason string) error {
+	completed := claim
+	completed.IsComplete = true
+	return p.replaceClaim(ctx, claim, completed, lostReason)
+}
+
+func (p *replicator) replaceClaim(ctx context.Context, previous, next publisher.Claim, lostReason string) error {
 	return p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
 		if err := publisher.RegisterRelay(ctx, conn, p.name); err != nil {
 			return err
 		}
-		return publisher.ReplaceClaim(ctx, conn, previous, next, p.describeLoss())
+		return publisher.ReplaceClaim(ctx, conn, previous, next, lostReason)
 	})
 }
 
@@ -190,6 +218,7 @@ func (p *replicator) loadCatalog(ctx context.Context, primary hosts.Primary) (*c
 	if err != nil {
 		return nil, err
 	}
+	loaded.SystemID, loaded.Renumbering = primary.Status.SystemID, primary.Status.Renumbering
 	loaded.Timeline = primary.History.FindTimeline(startLSN) // the latest checkpoint may precede a promotion
 	return loaded, nil
 }

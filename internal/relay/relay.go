@@ -195,6 +195,7 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	repeat(pollInterval, "supervise the consumers", r.consumers.Supervise)
 	repeat(pollInterval, "make progress", (&progressMonitor{relay: r}).checkProgress)
 	repeat(pollInterval, "test restore_command", (&archiveProber{relay: r}).probeArchive)
+	repeat(pollInterval, "store the preparation of an upgrade", r.savePreparation)
 	repeat(scrubInterval, "verify the change log", maintenance.scrubLog)
 	repeat(pollInterval, "enforce the revocations", func(context.Context) error {
 		return listener.closeRevokedConnections(startConfig.CredentialsDirectory)
@@ -243,6 +244,9 @@ func (r *relay) checkHostStatus(status publisher.HostStatus) error {
 	metadata := r.store.GetMetadata()
 	if metadata.SystemID == 0 || (status.SystemID == metadata.SystemID && status.Database == metadata.Database) {
 		return nil
+	}
+	if r.store.GetShutdown().LSN != 0 {
+		return fmt.Errorf("it is not known to continue the old cluster: expected system identifier %d, actual %d", metadata.SystemID, status.SystemID)
 	}
 	return fmt.Errorf("expected system identifier %d and database OID %d, actual %d and %d; correct publisher.dsn, or empty %s to start again",
 		metadata.SystemID, metadata.Database, status.SystemID, status.Database, r.settings.DataDirectory)

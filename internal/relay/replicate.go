@@ -103,6 +103,8 @@ func (p *replicator) recordError(err error) {
 		p.health.setState(protocol.RelayStarting, nil, p.unusableErr)
 	case errors.Is(err, errWaitingForPeer):
 		p.health.setState(protocol.RelayRebuilding, err, p.unusableErr)
+	case p.awaitsUpgrade():
+		p.health.setState(protocol.RelayStalled, fmt.Errorf("%w: %w", errUpgradeUnfinished, err), p.unusableErr)
 	default:
 		p.health.setState(protocol.RelayStalled, err, p.unusableErr)
 	}
@@ -168,6 +170,12 @@ func (p *replicator) attemptReplication(ctx context.Context) error {
 	claim := inspected.claim
 	if p.unusableErr != nil {
 		return p.rebuildData(ctx, primary, claim)
+	}
+	if p.precedesUpgrade(primary) {
+		if storeErr != nil {
+			return storeErr
+		}
+		return p.upgradeData(ctx, inspected)
 	}
 	if !claim.IsComplete || claim.BootstrapID != p.store.GetMetadata().BootstrapID {
 		p.store.Close()
@@ -286,7 +294,11 @@ func (p *replicator) watchPrimary(ctx context.Context, primary hosts.Primary, ch
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		for task.Sleep(ctx, interruptInterval) == nil {
-			if err := errors.Join(p.hosts.CheckPrimary(primary), check()); err != nil {
+			err := p.hosts.CheckPrimary(primary)
+			if errors.Is(err, hosts.ErrShuttingDown) && p.store.IsUpgradePrepared() && p.store.IsFollowing(primary) {
+				err = nil // the upgrade needs the shutdown checkpoint
+			}
+			if err = errors.Join(err, check()); err != nil {
 				cancel(err)
 			}
 		}

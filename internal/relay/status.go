@@ -37,6 +37,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		Epoch: metadata.Epoch, MaxEpoch: metadata.MaxEpoch, FormerPrimaries: metadata.FormerPrimaries,
 		Database: metadata.Database, PrimaryCheckAge: time.Since(primaryCheckTime), StandbyWarning: r.gate.GetWarning(), ErasedRanges: r.store.ErasedLogs.ListRanges(),
 	}
+	status.IsUpgradePrepared, status.Shutdown = r.store.IsUpgradePrepared(), r.store.GetShutdown()
 	status.AwaitsArchive, status.ArchiveError = current.awaitsArchive, *cmp.Or(r.health.archiveError.Load(), new(string))
 	if current.err != nil {
 		status.Error = failure.DescribeError(current.err, "NAME")

@@ -1,9 +1,7 @@
 package compat_test
 
 import (
-	"os/exec"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"pgfanout/testbed/pgserver"
@@ -42,15 +40,7 @@ func TestSubscriberContinuesAfterMajorUpgrade(t *testing.T) {
 func upgradeCluster(t *testing.T, source, destination *pgserver.Server) {
 	topology.RequireNoError(t, source.Stop(t.Context()))
 	topology.RequireNoError(t, destination.Stop(t.Context()))
-	credential, err := pgserver.GetCredential()
-	topology.RequireNoError(t, err)
-	command := exec.CommandContext(t.Context(), filepath.Join(destination.BinaryDirectory, "pg_upgrade"), "--no-sync", "--username=postgres",
-		"--old-bindir", source.BinaryDirectory, "--old-datadir", source.DataDirectory, "--new-datadir", destination.DataDirectory)
-	command.Dir = destination.Directory // for its socket
-	command.SysProcAttr = &syscall.SysProcAttr{Credential: credential}
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("pg_upgrade: %v\n%s", err, output)
-	}
+	topology.RequireNoError(t, source.RunUpgrade(t.Context(), destination))
 	topology.RequireNoError(t, destination.Start(t.Context()))
 }
 

@@ -60,15 +60,16 @@ var scenarios = map[string]func(*scenario) []string{
 		}
 		return []string{"ALTER TABLE", "applied "}
 	},
-	"Long outage of all relays": (*scenario).outlastRetainedWAL,
-	"Rolling upgrade":           (*scenario).startPreviousRelease,
-	"Lost slot":                 (*scenario).loseSlot,
-	"Schema change":             func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
-	"Applier loss":              (*scenario).prepareApplierLoss,
-	"Subscriber failover":       (*scenario).prepareSubscriberFailover,
-	"Publisher failover":        (*scenario).prepareFailover,
-	"Erased transactions":       (*scenario).eraseCommits,
-	"Asynchronous standbys":     (*scenario).stopAsynchronousStandby,
+	"Long outage of all relays":      (*scenario).outlastRetainedWAL,
+	"Major upgrade of the publisher": (*scenario).prepareMajorUpgrade,
+	"Rolling upgrade":                (*scenario).startPreviousRelease,
+	"Lost slot":                      (*scenario).loseSlot,
+	"Schema change":                  func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
+	"Applier loss":                   (*scenario).prepareApplierLoss,
+	"Subscriber failover":            (*scenario).prepareSubscriberFailover,
+	"Publisher failover":             (*scenario).prepareFailover,
+	"Erased transactions":            (*scenario).eraseCommits,
+	"Asynchronous standbys":          (*scenario).stopAsynchronousStandby,
 	"Replacing a credential": func(s *scenario) []string {
 		s.top.Keys = topology.Keys{"credentials_directory": "credentials"}
 		topology.RequireNoError(s.t, s.top.WriteConfig())

@@ -58,10 +58,15 @@ func (e columnEditor) recordExpressions(change *schema.TableChange) error {
 // Without a record of the former expression, only an equal one on the subscriber proves that it has missed no SET EXPRESSION.
 func (e columnEditor) recordCopiedExpressions(change *schema.TableChange, publisherHashes sqlconn.ExpressionHashes) error {
 	return e.visitGeneratedColumns(change, func(table *ddl.Table, source schema.GeneratedColumn, isRecorded bool) error {
-		if column := table.FindColumn(source.Name); !isRecorded && publisherHashes != nil && column.NeedsConfirmation(source) {
-			if hashes, err := sqlconn.ReadExpressionHashes(e.SessionContext, e.Store.Conn, table.OID); err != nil {
+		if column := table.FindColumn(source.Name); publisherHashes != nil && column.NeedsConfirmation(source) {
+			hashes, err := sqlconn.ReadExpressionHashes(e.SessionContext, e.Store.Conn, table.OID)
+			switch {
+			case err != nil:
 				return err
-			} else if hashes[column.Number] != publisherHashes[source.Number] {
+			case hashes[column.Number] == publisherHashes[source.Number]: // also if pg_upgrade has changed the recorded digest
+				_, err = e.Store.RecordExpression(e.SessionContext, table.OID, change.GetTableOID(), source)
+				return err
+			case !isRecorded:
 				return e.newExpressionError(table, source, "has another expression on the publisher, which may have changed")
 			}
 		}

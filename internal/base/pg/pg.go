@@ -26,6 +26,9 @@ type OriginID uint16
 // DoNotReplicateID is the origin that extensions set to hide changes. It has no name.
 const DoNotReplicateID OriginID = 0xFFFF
 
+// FirstNormalXID is the lowest XID that a transaction can have.
+const FirstNormalXID XID = 3
+
 // SystemID is the system identifier that a cluster shares with its physical standbys.
 type SystemID uint64
 

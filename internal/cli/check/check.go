@@ -136,6 +136,9 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 	if err := c.checkOtherHosts(ctx, conn); err != nil {
 		return "", err
 	}
+	if err := c.checkMajorUpgrade(ctx, conn); err != nil {
+		return "", err
+	}
 	c.checkForeignSlots(ctx, conn)
 	if err := c.checkWriteFences(ctx, conn); err != nil {
 		return "", err

@@ -42,6 +42,8 @@ type Bootstrap struct {
 	Snapshot      pg.Snapshot
 	Mirror        *Mirror
 	Origins       ReplicationOrigins
+	// Load returns the server's own SystemID and Timeline. The caller replaces both if it sets Renumbering.
+	pg.Renumbering
 }
 
 // Load reads the catalog of conn's database. startLSN must be the redo LSN of a checkpoint, which
@@ -68,7 +70,7 @@ func Load(ctx context.Context, conn *pgx.Conn, startLSN pg.LSN, logger *slog.Log
 
 // GetCluster returns the properties of the publisher's WAL.
 func (b *Bootstrap) GetCluster() wal.Cluster {
-	return wal.Cluster{SystemID: b.SystemID, MajorVersion: b.MajorVersion, SegmentSize: b.SegmentSize}
+	return wal.Cluster{SystemID: b.SystemID, MajorVersion: b.MajorVersion, SegmentSize: b.SegmentSize, Renumbering: b.Renumbering}
 }
 
 func (b *Bootstrap) queryCluster(ctx context.Context, conn *pgx.Conn) error {

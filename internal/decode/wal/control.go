@@ -33,6 +33,30 @@ func ParseRedoLSN(record *Record) (pg.LSN, error) {
 	return pg.LSN(binary.LittleEndian.Uint64(record.MainData)), nil
 }
 
+// ParseNextXID returns the next XID of a shutdown or online checkpoint record.
+func ParseNextXID(record *Record) (pg.XID, error) {
+	const offset = 24
+	if len(record.MainData) < offset+8 {
+		return 0, record.newMalformedError("checkpoint")
+	}
+	return readXID(record.MainData[offset:]), nil
+}
+
+// FindChangedFile returns the file of a record that creates a relation's storage, or that inserts, updates or deletes its tuples.
+func (r *Record) FindChangedFile() (_ RelFileLocator, isFound bool) {
+	const opcodeCreate, locatorSize = 0x10, 12
+	opcode := r.GetOpcode()
+	switch {
+	case r.ResourceManager == managerStorage && opcode == opcodeCreate && len(r.MainData) >= locatorSize:
+		return RelFileLocator{Tablespace: readOID(r.MainData), Database: readOID(r.MainData[4:]), FileNode: readOID(r.MainData[8:])}, true
+	case len(r.Blocks) == 0:
+	case r.ResourceManager == ManagerHeap2 && opcode == OpcodeMultiInsert,
+		r.ResourceManager == ManagerHeap && slices.Contains([]uint8{OpcodeInsert, OpcodeDelete, OpcodeUpdate, OpcodeHotUpdate}, opcode):
+		return r.Blocks[0].File, true
+	}
+	return RelFileLocator{}, false
+}
+
 // OpcodeRunningTransactions is an opcode of ManagerStandby.
 const OpcodeRunningTransactions = 0x10
 

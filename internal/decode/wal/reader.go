@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -31,6 +32,7 @@ type Cluster struct {
 	SystemID     pg.SystemID
 	MajorVersion int
 	SegmentSize  int64
+	pg.Renumbering
 }
 
 func (c Cluster) getPageHeaderSize(pageLSN pg.LSN) int {
@@ -241,12 +243,12 @@ func (r *Reader) checkPageHeader(pageLSN pg.LSN, header []byte) (err error) {
 	}
 	checkField("magic number", uint64(r.pageMagic), uint64(binary.LittleEndian.Uint16(header)))
 	checkField("address", uint64(pageLSN), binary.LittleEndian.Uint64(header[8:]))
-	timeline := uint64(binary.LittleEndian.Uint32(header[4:]))
+	timeline := uint64(binary.LittleEndian.Uint32(header[4:])) + uint64(r.cluster.TimelineOffset)
 	checkField("timeline", min(timeline, uint64(r.cursor.Timeline)), timeline)
 	var expectedFlags uint64
 	if len(header) == longPageHeaderSize {
 		expectedFlags |= pageHasLongHeader
-		checkField("system identifier", uint64(r.cluster.SystemID), binary.LittleEndian.Uint64(header[24:]))
+		checkField("system identifier", uint64(cmp.Or(r.cluster.ServerID, r.cluster.SystemID)), binary.LittleEndian.Uint64(header[24:]))
 		checkField("segment size", uint64(r.cluster.SegmentSize), uint64(binary.LittleEndian.Uint32(header[32:])))
 		checkField("page size", PageSize, uint64(binary.LittleEndian.Uint32(header[36:])))
 	}

@@ -23,6 +23,7 @@ type ResourceManager uint8
 const (
 	ManagerXLOG        ResourceManager = 0
 	ManagerTransaction ResourceManager = 1
+	managerStorage     ResourceManager = 2
 	ManagerRelationMap ResourceManager = 7
 	ManagerStandby     ResourceManager = 8
 	ManagerHeap2       ResourceManager = 9

@@ -19,6 +19,14 @@ func (c Cluster) CheckSegmentHeader(timeline pg.TimelineID, lsn pg.LSN, page []b
 	return reader.checkPageHeader(lsn, header)
 }
 
+// SegmentStartSize is the size of the argument of IsFirstSegment.
+const SegmentStartSize = longPageHeaderSize + recordHeaderSize
+
+// IsFirstSegment reports whether a segment begins with a record that has no predecessor, as initdb and pg_resetwal write it.
+func IsFirstSegment(start [SegmentStartSize]byte) bool {
+	return start[2]&pageIsContinuation == 0 && binary.LittleEndian.Uint64(start[longPageHeaderSize+8:]) == 0
+}
+
 // ParseRestart returns the time of a record after which a copy of the data directory can have written other WAL: a shutdown
 // checkpoint, which also ends crash recovery, or the end-of-recovery record of a promotion.
 func (r *Record) ParseRestart() (restartTime time.Time, isRestart bool) {

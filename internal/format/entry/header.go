@@ -55,6 +55,9 @@ type Header struct {
 // The logs of other relays lack that entry.
 const AnnouncementXID pg.XID = 2
 
+// MajorUpgradeXID is the XID of the Commit entries that join the schemas before and after pg_upgrade of the publisher. Every relay has them.
+const MajorUpgradeXID pg.XID = 1
+
 // IsVerdict reports whether the entry commits or rolls back a prepared transaction.
 func (h *Header) IsVerdict() bool { return h.Kind == CommitPrepared || h.Kind == RollbackPrepared }
 

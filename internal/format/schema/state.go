@@ -84,7 +84,7 @@ type Database struct {
 
 // Change is the effect of one committed transaction on a State, or a whole State.
 type Change struct {
-	IsComplete   bool          // replaces the State instead of modifying it
+	IsComplete   bool          // replaces the State; in an entry, by one that a major upgrade has only renumbered
 	Database     Database      // only if IsComplete
 	Publications []Publication // all publications, sorted by name
 	Relations    []Relation    // added or modified, sorted by OID

@@ -9,11 +9,8 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/hosts"
 )
-
-func getCluster(status publisher.HostStatus) wal.Cluster {
-	return wal.Cluster{SystemID: status.SystemID, MajorVersion: status.MajorVersion, SegmentSize: status.SegmentSize}
-}
 
 // ReadLastSegmentName returns the last file that conn's server has archived, or an empty string unless that is a whole segment.
 func ReadLastSegmentName(ctx context.Context, conn *pgx.Conn) (name string, err error) {
@@ -37,7 +34,7 @@ func (c Command) Probe(ctx context.Context, directory, name string, status publi
 	if _, err := file.ReadAt(page, 0); err != nil {
 		return err
 	}
-	if err := getCluster(status).CheckSegmentHeader(timeline, high<<32+index*pg.LSN(status.SegmentSize), page); err != nil {
+	if err := hosts.GetCluster(status).CheckSegmentHeader(timeline+status.TimelineOffset, high<<32+index*pg.LSN(status.SegmentSize), page); err != nil {
 		return fmt.Errorf("restore_command has returned a segment %s that is not the publisher's: %w", name, err)
 	}
 	return nil

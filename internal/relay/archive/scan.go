@@ -58,7 +58,7 @@ func newScan(options Options, request Request) (*scan, error) {
 		s.lastRestart = newRestartPoint(request.StartLSN, status.StartTime.ToTime())
 	}
 	var err error
-	s.reader, err = wal.NewReader(getCluster(status), wal.Cursor{LSN: request.StartLSN})
+	s.reader, err = wal.NewReader(hosts.GetCluster(status), wal.Cursor{LSN: request.StartLSN})
 	return s, err
 }
 
@@ -73,7 +73,7 @@ func (s *scan) getFileTimeline(lsn pg.LSN) pg.TimelineID {
 }
 
 func (s *scan) getSegmentName(lsn pg.LSN) string {
-	return formatSegmentName(s.getFileTimeline(lsn), lsn, s.primary.Status.SegmentSize)
+	return formatSegmentName(s.primary.Status.ToServerTimeline(s.getFileTimeline(lsn)), lsn, s.primary.Status.SegmentSize)
 }
 
 // advance makes one step. It can be repeated after any error but a chainError.
@@ -146,7 +146,7 @@ func (s *scan) joinPublisher(ctx context.Context) error {
 	lsn := s.nextLSN
 	for isJoined := false; !isJoined; {
 		timeline := s.getFileTimeline(lsn)
-		stream, err := s.primary.Host.StartWALStream(ctx, timeline, lsn)
+		stream, err := s.primary.StartWALStream(ctx, timeline, lsn)
 		if err != nil && lsn == s.nextLSN {
 			return err
 		}

@@ -197,7 +197,7 @@ func (p *copyPlanner) newHeldResolver(ctx context.Context, filter *publication.F
 
 // lacksEntry reports whether the transaction of an entry had not ended when the snapshot was taken.
 func lacksEntry(snapshot *protocol.CopySnapshot, header *entry.Header) bool {
-	return header.Kind != entry.Heartbeat && (header.EndLSN > snapshot.End.LSN || !snapshot.XIDs.HasEnded(header.XID))
+	return header.Kind != entry.Heartbeat && (header.EndLSN > snapshot.End.LSN || header.XID >= pg.FirstNormalXID && !snapshot.XIDs.HasEnded(header.XID))
 }
 
 // readMissingChanges passes to next the changes to the named targets of state from the commits up to

@@ -72,6 +72,7 @@ func (s *Store) CommitCheckpoint(checkpoint *decode.Checkpoint, fingerprint wal.
 		s.GetLog().StopWriting(err)
 		return err
 	}
+	s.setShutdown(checkpoint.Shutdown)
 	s.setOpen(s.GetLog(), s.GetDecoder(), checkpoint.Position)
 	s.createReserve()
 	return s.removeFallbacks(func(fallback pg.Position) bool { return !slices.Contains(required, fallback) })

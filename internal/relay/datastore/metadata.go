@@ -45,6 +45,8 @@ type Metadata struct {
 	// Epoch is that of Incarnation, and MaxEpoch the highest that any host or peer has had. Epoch <= MaxEpoch.
 	Epoch    pg.PublisherEpoch `json:"epoch,omitzero"`
 	MaxEpoch pg.PublisherEpoch `json:"max_epoch,omitzero"`
+	// PreparedIncarnation is the last primary for which an operator has prepared a major upgrade.
+	PreparedIncarnation pg.Incarnation `json:"prepared_incarnation,omitzero"`
 }
 
 // raiseOldestActive keeps the recent values, and the last one that is valid at each checkpoint.

@@ -29,7 +29,7 @@ func CheckOwnership(filesystem vfs.FS, directory string) error {
 	newForeignError := func(name string) error {
 		return fmt.Errorf("data_directory %s has no relay's data, but has %q, which a relay would replace; set data_directory to an empty directory", directory, name)
 	}
-	for _, name := range append(transfer.ListDirectories(), fallbackDirectory, erasedDirectory) {
+	for _, name := range append(transfer.ListDirectories(), fallbackDirectory, erasedDirectory, upgradeDirectory) {
 		names, err := filesystem.List(filepath.Join(directory, name))
 		if len(names) > 0 {
 			return newForeignError(name)

@@ -6,6 +6,7 @@
 //	decoder/          the latest checkpoint of the decoder, and its spill files
 //	fallback/         copies of earlier checkpoints, from which the relay follows a standby that is behind
 //	erased/           the entries that a failover has erased; see package erasedlog
+//	upgraded_decoder/ the decoder for the publisher after pg_upgrade, until it replaces decoder/
 //
 // The metadata file has the format of package statefile.
 package datastore
@@ -68,6 +69,7 @@ type Store struct {
 	log        *changelog.Log  // nil while closed
 	decoder    *decode.Decoder // nil while closed, or if only the log is usable
 	checkpoint pg.Position     // zero if decoder is nil
+	shutdown   pg.Shutdown     // of checkpoint
 	fallbacks  []pg.Position   // ascending
 	// openedEndLSN is the end that annotatedLog had when it was opened.
 	openedEndLSN pg.LSN
@@ -127,6 +129,9 @@ func (s *Store) Open() error {
 	if s.GetMetadata().BootstrapID == 0 {
 		return ErrEmpty
 	}
+	if err := s.installUpgradedDecoder(); err != nil {
+		return err
+	}
 	log, err := changelog.Open(s.options.FS, s.getPath(transfer.LogDirectory), s.getLogOptions())
 	if err != nil {
 		return ClassifyError(err)
@@ -145,12 +150,16 @@ func (s *Store) Open() error {
 	if err != nil {
 		return ClassifyError(err)
 	}
+	if err := decoder.WritePrologue(); err != nil {
+		return errors.Join(err, decoder.Close())
+	}
 	checkpoint := decoder.GetPosition()
 	end := log.GetEnd()
 	if end.LSN < checkpoint.LSN || end.SystemID != checkpoint.SystemID {
 		err := fmt.Errorf("%w: the change log ends at %s, which does not match the checkpoint at %s", ErrUnusable, end.LSN, checkpoint.LSN)
 		return errors.Join(err, decoder.Close())
 	}
+	s.setShutdown(decoder.GetShutdown())
 	s.setOpen(log, decoder, decoder.GetPosition())
 	s.createReserve()
 	return nil
@@ -236,18 +245,13 @@ func (s *Store) Create(bootstrap *catalog.Bootstrap) error {
 	if err != nil {
 		return err
 	}
-	decoder, err := decode.New(bootstrap, s.getDecoderOptions(log))
-	if err != nil {
-		return errors.Join(err, log.Close())
-	}
-	checkpoint, err := decoder.StartCheckpoint()
-	if err == nil && s.options.RecordsAnnotations {
+	if s.options.RecordsAnnotations {
 		err = log.SetAnnotatedLSN(start.LSN)
 	}
 	if err == nil {
-		err = checkpoint.Commit()
+		err = writeFirstCheckpoint(bootstrap, s.getDecoderOptions(log), nil)
 	}
-	return errors.Join(err, decoder.Close(), log.Close())
+	return errors.Join(err, log.Close())
 }
 
 // Fetch replaces the log and the checkpoint with those of a peer of the same bootstrap, and leaves the

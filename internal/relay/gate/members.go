@@ -48,7 +48,7 @@ func (m *memberSet) selectMembers(quorum config.StandbyQuorum, primary hosts.Pri
 			continue
 		}
 		added := member{index: index, startTime: status.StartTime}
-		if position := results[index].position; position.SystemID == primary.Status.SystemID {
+		if position := primary.Status.ConvertServerPosition(results[index].position); position.SystemID == primary.Status.SystemID {
 			added.flushLSN = min(position.LSN, primary.History.GetEndLSN(position.Timeline))
 			added.isStreaming = observations[index].IsReachable && status.HasWALReceiver
 		}

@@ -17,11 +17,15 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/publisher"
 )
 
 // ErrNotContacted reports that the first poll of a host has not finished.
 var ErrNotContacted = errors.New("not contacted yet")
+
+// ErrShuttingDown reports a primary that refuses connections, as it does while it waits for its walsenders.
+var ErrShuttingDown = errors.New("the publisher is shutting down or recovering")
 
 const codeMissingDatabase = "3D000"
 
@@ -64,6 +68,16 @@ type Primary struct {
 	Status     publisher.HostStatus
 	History    publisher.History
 	ObservedAt time.Time
+}
+
+// GetCluster returns the properties of the WAL of a host.
+func GetCluster(status publisher.HostStatus) wal.Cluster {
+	return wal.Cluster{SystemID: status.SystemID, MajorVersion: status.MajorVersion, SegmentSize: status.SegmentSize, Renumbering: status.Renumbering}
+}
+
+// StartWALStream is publisher.Host.StartWALStream for a timeline of History.
+func (p Primary) StartWALStream(ctx context.Context, timeline pg.TimelineID, start pg.LSN) (*publisher.WALStream, error) {
+	return p.Host.StartWALStream(ctx, p.Status.ToServerTimeline(timeline), start)
 }
 
 // Standby is the last observation of a host other than the primary.
@@ -198,10 +212,13 @@ func (m *Monitor) CheckPrimary(primary Primary) error {
 	err := m.findWatcher(primary.Host).err
 	_, isRefused := errors.AsType[refusedHostError](err)
 	_, isFormer := errors.AsType[*FormerPrimaryError](err)
-	if isRefused || isFormer || sqlconn.HasErrorCode(err, sqlconn.CodeCannotConnectNow) || sqlconn.HasErrorCode(err, codeMissingDatabase) {
+	if isRefused || isFormer || sqlconn.HasErrorCode(err, codeMissingDatabase) {
 		return err
 	}
-	return m.requireNoSuccessor()
+	if successorErr := m.requireNoSuccessor(); successorErr != nil || !sqlconn.HasErrorCode(err, sqlconn.CodeCannotConnectNow) {
+		return successorErr
+	}
+	return fmt.Errorf("%w: %w", ErrShuttingDown, err)
 }
 
 // CheckSlot returns an error if the last poll could not advance the relay's physical slot on the primary.

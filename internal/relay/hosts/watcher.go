@@ -85,7 +85,7 @@ func (w *watcher) observeHost(ctx context.Context, conn *pgx.Conn) (Primary, err
 		return observed, nil
 	}
 	if w.historyIncarnation != status.GetIncarnation() {
-		history, err := w.host.ReadHistory(ctx, status.Timeline)
+		history, err := w.host.ReadHistory(ctx, status)
 		if err != nil {
 			return observed, unreadablePrimaryError{error: err, rank: status.GetRank()}
 		}

@@ -107,16 +107,24 @@ func Run(ctx context.Context, options Options) error {
 	p.decodedLSN = decoder.Rewind()
 	p.OnProgress(p.decodedLSN)
 	source := newReceiver(options, p.decodedLSN)
-	records := newParser(options, source, decoder)
-	receiverCtx, cancel := context.WithCancel(ctx)
+	receiverCtx, cancel := context.WithCancelCause(ctx)
+	stopped, reportStop := context.WithCancelCause(receiverCtx)
+	defer reportStop(nil)
+	waiter := &shutdownWaiter{Options: options, source: source, stopped: stopped}
+	records := newParser(waiter, decoder)
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { source.run(receiverCtx, options.OnStart) })
+	goroutines.Go(func() {
+		if source.run(receiverCtx, options.OnStart); options.Store.IsUpgradePrepared() {
+			reportStop(source.err)
+		}
+	})
 	goroutines.Go(func() { records.run(receiverCtx) })
+	goroutines.Go(func() { cancel(waiter.watchShutdown(receiverCtx)) })
 	err := p.decodeChunks(receiverCtx, records)
-	if ctx.Err() != nil && !IsStoreError(err) {
-		err = context.Cause(ctx)
+	if receiverCtx.Err() != nil && !IsStoreError(err) {
+		err = context.Cause(receiverCtx)
 	}
-	cancel()
+	cancel(nil)
 	goroutines.Wait()
 
 	storeErr := p.waitForCommit()

@@ -5,7 +5,6 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode"
-	"pgfanout/internal/relay/gate"
 )
 
 // batchCount limits the batches that are parsed and not yet decoded, and so the cores that convert rows.
@@ -22,15 +21,15 @@ type parsedChunk struct {
 type parser struct {
 	source  *receiver
 	decoder *decode.Decoder // only for Parse and ConvertAhead
-	gate    *gate.Session
+	gate    *shutdownWaiter
 	batches *pool[*decode.Batch]
 	output  chan parsedChunk // closed after err is set; has room for every batch
 	err     error
 }
 
-func newParser(options Options, source *receiver, decoder *decode.Decoder) *parser {
+func newParser(gate *shutdownWaiter, decoder *decode.Decoder) *parser {
 	return &parser{
-		source: source, decoder: decoder, gate: options.Gate,
+		source: gate.source, decoder: decoder, gate: gate,
 		batches: newPool(batchCount, func() *decode.Batch { return &decode.Batch{} }), output: make(chan parsedChunk, batchCount),
 	}
 }
@@ -48,7 +47,7 @@ func (p *parser) run(ctx context.Context) {
 
 func (p *parser) parseChunk(ctx context.Context, received chunk) error {
 	for start, data := received.start, received.data; len(data) > 0; {
-		size, err := p.gate.WaitForRelease(ctx, start, len(data))
+		size, err := p.gate.waitForRelease(start, len(data))
 		if err != nil {
 			return err
 		}

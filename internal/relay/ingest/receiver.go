@@ -98,7 +98,7 @@ func (r *receiver) receiveSegments(ctx context.Context, onStart func()) error {
 	if fileTimeline != history.GetTimeline() {
 		startLSN -= startLSN % walMessageSize
 	}
-	stream, err := r.primary.Host.StartWALStream(ctx, fileTimeline, startLSN)
+	stream, err := r.primary.StartWALStream(ctx, fileTimeline, startLSN)
 	if err != nil {
 		return err
 	}

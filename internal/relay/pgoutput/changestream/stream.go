@@ -180,9 +180,13 @@ func (s *stream) applySchema(message entry.Message) error {
 		return err
 	}
 	// A client can have taken its snapshot of such a table while the transaction was open.
-	if index := slices.IndexFunc(change.Discarded, func(oid pg.OID) bool { return projector.WasPublished(oid) && projector.IsPublished(oid) }); index >= 0 {
-		return failure.New(failure.CodeCopyRequired, "the change log lacks the rows that the transaction wrote before the table was published, "+
-			"so the client must copy the table again").WithTable(s.state.Relations.Get(change.Discarded[index]).Table.Name)
+	missingRows, isUpgrade := "the transaction wrote before the table was published", s.header.XID == entry.MajorUpgradeXID
+	if isUpgrade {
+		missingRows = "the upgraded publisher may have written before `upgrade-publisher finish`"
+	}
+	if index := slices.IndexFunc(change.Discarded, func(oid pg.OID) bool { return (isUpgrade || projector.WasPublished(oid)) && projector.IsPublished(oid) }); index >= 0 {
+		return failure.New(failure.CodeCopyRequired, "the change log lacks the rows that %s, so the client must copy the table again", missingRows).
+			WithTable(s.state.Relations.Get(change.Discarded[index]).Table.Name)
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func (l candidateList) observeMessage(header *entry.Header, message entry.Messag
 	switch message.GetKind() {
 	case entry.MessageBegin:
 		err := entry.ParseBegin(message, header)
-		if err == nil && (header.Kind == entry.Commit || header.Kind == entry.CommitPrepared) && header.XID != entry.AnnouncementXID && !header.IsNontransactional() {
+		if err == nil && (header.Kind == entry.Commit || header.Kind == entry.CommitPrepared) && header.XID >= pg.FirstNormalXID {
 			l.observeCommit(header.XID, header.LSN)
 		}
 		return err

@@ -1,0 +1,2 @@
+// Package majorupgradetest runs `pgfanout upgrade-publisher` around a real pg_upgrade.
+package majorupgradetest
