@@ -88,6 +88,9 @@ linters:
         apply-sessionerror:
           files: ["**/internal/apply/sessionerror/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/connection }, { pkg: pgfanout/internal/apply/status }, { pkg: pgfanout/internal/apply/failover }, { pkg: pgfanout/internal/apply/tablecache }, { pkg: pgfanout/internal/apply/locks }, { pkg: pgfanout/internal/apply/alter }, { pkg: pgfanout/internal/apply/batch }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]
+        apply-idle:
+          files: ["**/internal/apply/idle/**", "!$test"]
+          deny: [{ pkg: pgfanout/internal/apply }]
         apply-connection:
           files: ["**/internal/apply/connection/**", "!$test"]
           deny: [{ pkg: pgfanout/internal/apply$ }, { pkg: pgfanout/internal/apply/status }, { pkg: pgfanout/internal/apply/failover }, { pkg: pgfanout/internal/apply/tablecache }, { pkg: pgfanout/internal/apply/locks }, { pkg: pgfanout/internal/apply/alter }, { pkg: pgfanout/internal/apply/batch }, { pkg: pgfanout/internal/apply/direct }, { pkg: pgfanout/internal/apply/monitor }, { pkg: pgfanout/internal/apply/admin }]

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/status"
-	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 )
@@ -36,23 +35,37 @@ func (a *applier) newRelayWatcher() relayWatcher {
 // waitForLeadingRelay returns the name of a relay that should replace that of the stream, or "" when ctx is done.
 // It compares none during a copy, whose interruption costs more than waiting.
 func (w relayWatcher) waitForLeadingRelay(ctx context.Context) string {
-	for leadCount := 0; task.Sleep(ctx, relayCheckInterval) == nil; {
-		if w.statusTracker.IsCopying() {
+	for leadCount := 0; w.statusTracker.Idle.Sleep(ctx, relayCheckInterval) == nil; {
+		if w.statusTracker.IsCopying() || w.reachesAllPeers() {
 			leadCount = 0
 		} else if name := w.findLeadingRelay(ctx); name == "" {
 			leadCount = 0
 		} else if leadCount++; leadCount >= minLeadCheckCount {
 			return name
+		} else {
+			w.statusTracker.Idle.RecordActivity()
 		}
 	}
 	return ""
 }
 
-func (w relayWatcher) findLeadingRelay(ctx context.Context) string {
-	cfg := w.config
-	if current, err := cfg.Reload(); err == nil { // relays come and go
-		cfg = current
+// reloadConfig returns the present file, in which relays come and go.
+func (w relayWatcher) reloadConfig() *config.Config {
+	if current, err := w.config.Reload(); err == nil {
+		return current
 	}
+	return w.config
+}
+
+// reachesAllPeers reports whether the stream's relay compares itself with all others.
+func (w relayWatcher) reachesAllPeers() bool {
+	return !slices.ContainsFunc(w.reloadConfig().Relays, func(relay config.Relay) bool {
+		return relay.Name != w.client.GetRelayName() && !w.statusTracker.IsPeerReached(relay.Name)
+	})
+}
+
+func (w relayWatcher) findLeadingRelay(ctx context.Context) string {
+	cfg := w.reloadConfig()
 	if len(cfg.Relays) < 2 {
 		return ""
 	}

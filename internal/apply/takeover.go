@@ -9,7 +9,6 @@ import (
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
@@ -28,7 +27,10 @@ func watchEpochs(ctx context.Context, cfg *config.Config, clients *protocol.Clie
 	case <-ctx.Done():
 		return nil
 	}
-	for claimTime := time.Now(); ctx.Err() == nil; _ = task.Sleep(ctx, tracker.ScaleInterval(epochCheckInterval)) {
+	for claimTime := time.Now(); ctx.Err() == nil; _ = tracker.Idle.Sleep(ctx, tracker.ScaleInterval(epochCheckInterval)) {
+		if tracker.Idle.IsIdle() {
+			continue // the relay wakes the applier when it receives another epoch
+		}
 		request.EpochAge = time.Since(claimTime)
 		responses, _ := failover.SendPrimaryRequest(ctx, cfg, clients, request) // repeated if it fails
 		if slices.ContainsFunc(responses, func(response protocol.PrimaryResponse) bool { return response.HasLaterEpoch }) {

@@ -12,7 +12,7 @@
 //	+---------+--------------------------+---------+
 //
 // One info frame precedes all data frames, and an error frame ends the stream. Keepalive frames can
-// occur anywhere, so that a client can tell an idle relay from a silent one.
+// occur anywhere, so that a client can tell an idle relay from a silent one. So can the wake frames of wake.go.
 package protocol
 
 import "time"
@@ -33,7 +33,7 @@ const (
 )
 
 const (
-	// KeepaliveInterval is the longest time for which a relay writes nothing to a stream.
+	// KeepaliveInterval is the longest time for which a relay writes nothing to a stream, apart from StreamInfo.KeepaliveDelay.
 	KeepaliveInterval = 100 * time.Millisecond
 	// ReadTimeout is the time without a response after which a client considers a relay failed.
 	ReadTimeout = 1500 * time.Millisecond

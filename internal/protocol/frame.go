@@ -20,6 +20,7 @@ const (
 	frameInfo      frameKind = 2 // StreamInfo as JSON
 	frameError     frameKind = 3 // Error as JSON
 	frameData      frameKind = 4 // whole messages of package entry
+	frameWake      frameKind = 5 // empty
 
 	flagCompressed frameKind = 0x40 // the payload is an S2 block
 	flagContinued  frameKind = 0x80 // the payload continues in the next frame
@@ -87,9 +88,10 @@ type frameReader struct {
 	compressed []byte
 	// admitLargePayload, unless nil, precedes the allocation of a large payload.
 	admitLargePayload func(size int) error
+	handleWake        func() // may be nil
 }
 
-// readPayload returns the next payload that is not a keepalive, in a new buffer.
+// readPayload returns the next payload that is not of a keepalive or wake frame, in a new buffer.
 func (r *frameReader) readPayload() (frameKind, []byte, error) {
 	var payload []byte
 	for {
@@ -100,7 +102,7 @@ func (r *frameReader) readPayload() (frameKind, []byte, error) {
 		size := int(binary.LittleEndian.Uint32(r.header[1:]))
 		kind := flags &^ (flagCompressed | flagContinued)
 		isContinued := flags&flagContinued != 0
-		if kind < frameKeepalive || kind > frameData || size > maxFrameSize || len(payload) > maxPayloadSize ||
+		if kind < frameKeepalive || kind > frameWake || size > maxFrameSize || len(payload) > maxPayloadSize ||
 			(kind != frameData && (isContinued || len(payload) > 0)) {
 			return 0, nil, fmt.Errorf("read frame of kind %#x and length %d: %w", r.header[0], size, codec.ErrMalformed)
 		}
@@ -113,8 +115,10 @@ func (r *frameReader) readPayload() (frameKind, []byte, error) {
 		switch {
 		case err != nil:
 			return 0, nil, err
-		case kind == frameKeepalive:
-			payload = nil
+		case kind == frameKeepalive, kind == frameWake:
+			if payload = nil; kind == frameWake && r.handleWake != nil {
+				r.handleWake()
+			}
 		case !isContinued:
 			return kind, payload, nil
 		}

@@ -8,8 +8,6 @@ import (
 	"net/http"
 	"sync"
 	"time"
-
-	"pgfanout/internal/base/task"
 )
 
 // errorFrameTimeout is the time in which a client must read the error that ends its stream.
@@ -20,10 +18,13 @@ var ErrClientDisconnected = errors.New("the client closed the stream")
 
 // Sender is the relay's end of a stream.
 type Sender struct {
-	cancel context.CancelCauseFunc
+	cancel       context.CancelCauseFunc
+	wakeRequests chan struct{}
 
-	mutex  sync.Mutex // guards writer
-	writer frameWriter
+	mutex          sync.Mutex // guards the next three fields
+	writer         frameWriter
+	keepaliveTimer *time.Timer   // each frame restarts it
+	keepaliveDelay time.Duration // see StreamInfo
 
 	// These belong to the caller of SendMessages, and are nil unless it is spooling.
 	spool     *frameWriter
@@ -50,6 +51,7 @@ func ServeStream(ctx context.Context, writer http.ResponseWriter, shouldCompress
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	sender := &Sender{writer: frameWriter{output: conn, shouldCompress: shouldCompress}, cancel: cancel}
+	sender.wakeRequests, sender.keepaliveTimer = make(chan struct{}, 1), time.NewTimer(KeepaliveInterval)
 	goroutines.Go(func() {
 		_, _ = conn.Read(make([]byte, 1)) // a client sends nothing, so any result ends the stream
 		cancel(ErrClientDisconnected)
@@ -69,7 +71,11 @@ func (s *Sender) Cancel(cause error) { s.cancel(cause) }
 
 // SendInfo sends the info frame, which must precede all messages.
 func (s *Sender) SendInfo(info StreamInfo) error {
-	return s.sendJSON(frameInfo, info)
+	err := s.sendJSON(frameInfo, info)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.keepaliveDelay = info.KeepaliveDelay
+	return err
 }
 
 // SendMessages sends whole messages. It blocks while the client does not read.
@@ -91,11 +97,20 @@ func (s *Sender) sendJSON(kind frameKind, value any) error {
 func (s *Sender) sendPayload(kind frameKind, payload []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.keepaliveTimer.Reset(KeepaliveInterval + s.keepaliveDelay)
 	return s.writer.writePayload(kind, payload)
 }
 
 func (s *Sender) sendKeepalives(ctx context.Context) {
-	for task.Sleep(ctx, KeepaliveInterval) == nil {
-		_ = s.sendPayload(frameKeepalive, nil) // a failure closes the connection, which ends ctx
+	for {
+		kind := frameKeepalive
+		select {
+		case <-s.keepaliveTimer.C:
+		case <-s.wakeRequests:
+			kind = frameWake
+		case <-ctx.Done():
+			return
+		}
+		_ = s.sendPayload(kind, nil) // a failure closes the connection, which ends ctx
 	}
 }

@@ -22,12 +22,13 @@ const (
 type silenceReader struct {
 	conn           net.Conn
 	roundTripTime  time.Duration
-	hasAlternative func() bool // may be nil
+	keepaliveDelay time.Duration // see StreamInfo; extends both timeouts
+	hasAlternative func() bool   // may be nil
 }
 
 func (r *silenceReader) Read(dst []byte) (int, error) {
-	startedAt := time.Now()
-	timeout := min(suspicionTimeout+2*r.roundTripTime, ReadTimeout)
+	startedAt := time.Now().Add(r.keepaliveDelay)
+	timeout := r.keepaliveDelay + min(suspicionTimeout+2*r.roundTripTime, ReadTimeout)
 	// The last read starts after the decision, so a pause of this process does not count against the relay.
 	for isLast := false; ; timeout = confirmationTimeout + r.roundTripTime {
 		size, err := netio.TimeoutReader{Conn: r.conn, Timeout: timeout}.Read(dst)

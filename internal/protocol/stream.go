@@ -79,7 +79,9 @@ func (s *Stream) upgradeConnection(request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(payload, &s.Info)
+	err = json.Unmarshal(payload, &s.Info)
+	s.source.keepaliveDelay = s.Info.KeepaliveDelay
+	return err
 }
 
 // Receive returns the next whole messages in a new buffer. A refusal is an *Error.

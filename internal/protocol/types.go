@@ -113,6 +113,8 @@ type StreamInfo struct {
 	ReleasedLSN pg.LSN `json:"released_lsn,omitzero"`
 	// Anchor is set if that of the request has no record, as in release 0.1.0, and the log has one to replace it.
 	Anchor pg.Anchor `json:"anchor,omitzero"`
+	// KeepaliveDelay extends KeepaliveInterval, and the client's timeouts, for the rest of the stream.
+	KeepaliveDelay time.Duration `json:"keepalive_delay_nanoseconds,omitzero"`
 }
 
 // LogRequest opens a stream of the unfiltered change log.
@@ -148,6 +150,8 @@ type Report struct {
 	FollowedEpoch FollowedEpoch `json:"followed_epoch,omitzero"`
 	// Epoch is the one that the applier has stored in its database, or 0 before that. See PrimaryRequest.Epoch.
 	Epoch int64 `json:"epoch,string,omitzero"`
+	// IsIdle reports that the next report follows only after IdleReportInterval, unless something changes.
+	IsIdle bool `json:"idle,omitzero"`
 	// RestartLSN is the oldest position that the applier may still request; 0 leaves the slot's
 	// restart_lsn unchanged.
 	RestartLSN pg.LSN `json:"restart_lsn"`
@@ -202,6 +206,8 @@ type ReportReceipt struct {
 	CopyQueuePosition int `json:"copy_queue_position,omitzero"`
 	// IntervalFactor, if it is above 1, multiplies the intervals of the applier's periodic checks and reports.
 	IntervalFactor int `json:"interval_factor,omitzero"`
+	// ReachedPeers names the relays that have answered this relay's last poll. It ends the stream if it falls behind one of them.
+	ReachedPeers []string `json:"reached_peers,omitzero"`
 	// PreviewXIDs lists large transactions that are open on the publisher, oldest first; see Client.OpenPreview.
 	PreviewXIDs []pg.XID `json:"preview_xids,omitzero"`
 }

@@ -87,7 +87,7 @@ func writeSlotMetrics(w gaugeWriter, status *protocol.SlotStatus) {
 	w.writeGauge("pgfanout_slot_remaining_lag_bytes", "The further WAL after which the slot exceeds max_slot_lag.", float64(status.RemainingLagBytes))
 	w.writeGauge("pgfanout_slot_remaining_log_bytes", "The further log after which the slot exceeds max_log_size.", float64(status.RemainingLogBytes))
 	w.writeGauge("pgfanout_slot_standby_appliers", "The standby appliers that could take over.", float64(protocol.CountReadyStandbys(status.Appliers)))
-	if status.Report == nil || status.ReportAge > maxReportAge {
+	if !isReportRecent(status) {
 		return
 	}
 	var oldestAge time.Duration

@@ -24,7 +24,10 @@ func (s *server) handlePrimary(writer http.ResponseWriter, request *http.Request
 	var response protocol.PrimaryResponse
 	var err error
 	if body.Epoch != 0 {
-		response.HasLaterEpoch = s.primaries.recordEpoch(&body, time.Now())
+		var hasOtherEpoch bool
+		if response.HasLaterEpoch, hasOtherEpoch = s.primaries.recordEpoch(&body, time.Now()); hasOtherEpoch {
+			s.streams.wakeApplier(body.Subscription) // an idle applier sends no epoch
+		}
 	} else if response.SubscriberPrimary, err = s.primaries.recordPrimary(&body, s.logger); err != nil {
 		return err
 	}
@@ -50,18 +53,19 @@ type observedEpoch struct {
 }
 
 // recordEpoch implements protocol.PrimaryResponse.HasLaterEpoch. An epoch is a reading of a subscriber's clock, so a
-// higher one whose applier had stopped before the request's started does not count.
-func (r *primaryRegistry) recordEpoch(request *protocol.PrimaryRequest, now time.Time) (hasLaterEpoch bool) {
+// higher one whose applier had stopped before the request's started does not count. hasOtherEpoch reports that the last recorded one differs.
+func (r *primaryRegistry) recordEpoch(request *protocol.PrimaryRequest, now time.Time) (hasLaterEpoch, hasOtherEpoch bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if highest := r.epochs[request.Subscription]; highest.epoch > request.Epoch && now.Sub(highest.lastRequestTime) < request.EpochAge {
-		return true
+	highest := r.epochs[request.Subscription]
+	if highest.epoch > request.Epoch && now.Sub(highest.lastRequestTime) < request.EpochAge {
+		return true, true
 	}
 	if r.epochs == nil {
 		r.epochs = map[string]observedEpoch{}
 	}
 	r.epochs[request.Subscription] = observedEpoch{epoch: request.Epoch, lastRequestTime: now}
-	return false
+	return false, highest.epoch != request.Epoch
 }
 
 func (r *primaryRegistry) listPaths() []string { return []string{r.path, r.path + "_copy"} }

@@ -39,7 +39,7 @@ func TestHigherEpochCountsOnlyIfItsApplierHasRunSince(t *testing.T) {
 	for epochAge, expected := range map[time.Duration]bool{time.Hour: true, time.Second: false} {
 		var registry primaryRegistry
 		registry.recordEpoch(&protocol.PrimaryRequest{Epoch: 2}, start)
-		if actual := registry.recordEpoch(&protocol.PrimaryRequest{Epoch: 1, EpochAge: epochAge}, start.Add(time.Minute)); actual != expected {
+		if actual, _ := registry.recordEpoch(&protocol.PrimaryRequest{Epoch: 1, EpochAge: epochAge}, start.Add(time.Minute)); actual != expected {
 			t.Errorf("HasLaterEpoch for EpochAge %s: expected %t, actual %t", epochAge, expected, actual)
 		}
 	}

@@ -75,6 +75,7 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathPrimary:      s.handlePrimary,
 		"POST " + protocol.PathWaiter:       s.newSlotHandler(s.announceWaiter),
 		"POST " + protocol.PathApplier:      s.handleApplier,
+		"POST " + protocol.PathWake:         s.handleWake,
 		"GET " + protocol.PathStatus:        s.handleStatus,
 		"GET " + protocol.PathData:          s.handleData,
 
@@ -157,6 +158,7 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request,
 	local := s.getRelayStatus()
 	receipt := protocol.ReportReceipt{Time: readClock(), PreviewXIDs: s.listPreviewXIDs(), RelayStall: local.DescribeStall()}
 	receipt.IntervalFactor = getIntervalFactor(len(s.config.getConfig().Subscriptions))
+	receipt.ReachedPeers = s.peers.ListReachedNames()
 	if _, err := s.config.getConfig().GetSubscription(report.Subscription); err == nil {
 		receipt.HasStandby = s.appliers.RecordReport(&report, time.Now())
 		if report.NeedsCopyTurn {

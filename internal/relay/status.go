@@ -14,7 +14,23 @@ import (
 // maxReportAge is the age of the last report above which a subscription is disconnected.
 const maxReportAge = 2 * time.Second
 
-// getIntervalFactor slows the checks of a large fleet, which cost the relays and each subscriber even while nothing changes.
+// isReportRecent reports whether the applier counts as connected. An idle one that exits also closes its stream.
+func isReportRecent(status *protocol.SlotStatus) bool {
+	if status.Report != nil && status.Report.IsIdle && status.HasStream {
+		return status.ReportAge <= maxReportAge+protocol.IdleReportInterval
+	}
+	return status.Report != nil && status.ReportAge <= maxReportAge
+}
+
+// getKeepaliveDelay lets the heartbeats of an idle publisher, one a second, replace the keepalives of a large fleet.
+func getKeepaliveDelay(subscriptionCount int) time.Duration {
+	if getIntervalFactor(subscriptionCount) == 1 {
+		return 0
+	}
+	return 1500 * time.Millisecond
+}
+
+// getIntervalFactor slows the checks of a large fleet's active appliers.
 // The longest interval between reports, 0.85 s, stays below half of maxReportAge.
 func getIntervalFactor(subscriptionCount int) int { return min(1+subscriptionCount/100, 4) }
 
@@ -94,7 +110,6 @@ func (r *relay) getStatusOf(stored []slot.Slot, subscriptions []config.Subscript
 	for _, current := range slots {
 		slotStatus := r.getSlotStatus(r.addUnrecordedLoss(current), &status.Relay)
 		slotStatus.IsLossStored = current.State == slot.StateLost
-		slotStatus.HasStream = r.streams.hasAdmittedStream(current) || r.consumers.IsSlotHeld(current.Name)
 		slotStatus.Appliers = r.appliers.ListAppliers(current.Name, time.Now())
 		status.Slots = append(status.Slots, slotStatus)
 	}
@@ -112,6 +127,7 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 		RestartLSN: current.RestartLSN, ConfirmedLSN: current.ConfirmedLSN, AppliedLSN: current.ConfirmedLSN,
 		RemainingLagBytes: local.MaxSlotLag, RemainingLogBytes: local.MaxLogSize, LostReason: current.LostReason, LostLSN: current.LostLSN,
 		CanRewind: configErr == nil && canRewind(current, local),
+		HasStream: r.streams.hasAdmittedStream(current) || r.consumers.IsSlotHeld(current.Name),
 	}
 	// An applier reports generation 0 until it has a position.
 	if report := r.slots.GetReport(current.Name); !report.ReceivedAt.IsZero() && (report.Generation == status.Generation || report.Generation == 0) {
@@ -120,7 +136,7 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 		status.AppliedLSN = max(status.AppliedLSN, report.AppliedLSN)
 		status.ConfirmedLSN = max(status.ConfirmedLSN, report.ConfirmedLSN)
 		// The slot of a restored subscriber moves back only while a primary is reachable.
-		if report.ConfirmedLSN != 0 && status.ReportAge <= maxReportAge {
+		if report.ConfirmedLSN != 0 && isReportRecent(&status) {
 			status.AppliedLSN = report.AppliedLSN
 			status.ConfirmedLSN = report.ConfirmedLSN
 		}
@@ -128,7 +144,7 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 			// A time of an earlier process can be ahead of the clock.
 			status.CheckAge = time.Duration(readClock() - report.Check.After).Abs()
 		}
-		if status.ReportAge <= maxReportAge {
+		if isReportRecent(&status) {
 			status.State = report.State
 		}
 	}

@@ -39,6 +39,7 @@ type activeStream struct {
 	snapshot     atomic.Pointer[heldSnapshot]
 	startedAt    time.Time
 	cancel       func(cause error)
+	wake         func() // see protocol.WakeRequest
 	done         chan struct{}
 }
 
@@ -50,13 +51,13 @@ type streamRegistry struct {
 }
 
 // registerStream ends the subscription's previous stream and waits for it.
-func (r *streamRegistry) registerStream(subscription *config.Subscription, cancel func(error)) *activeStream {
+func (r *streamRegistry) registerStream(subscription *config.Subscription, output *protocol.Sender) *activeStream {
 	for {
 		r.mutex.Lock()
 		previous := r.streams[subscription.Name]
 		if previous == nil {
 			defer r.mutex.Unlock()
-			r.streams[subscription.Name] = &activeStream{subscription: subscription, startedAt: time.Now(), cancel: cancel, done: make(chan struct{})}
+			r.streams[subscription.Name] = &activeStream{subscription: subscription, startedAt: time.Now(), cancel: output.Cancel, wake: output.Wake, done: make(chan struct{})}
 			return r.streams[subscription.Name]
 		}
 		r.mutex.Unlock()
@@ -75,6 +76,12 @@ func (r *streamRegistry) hasStream(name string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.streams[name] != nil
+}
+
+func (r *streamRegistry) wakeApplier(name string) {
+	if active := r.findStream(name); active != nil {
+		active.wake()
+	}
 }
 
 func (r *streamRegistry) hasAdmittedStream(current slot.Slot) bool {

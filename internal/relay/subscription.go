@@ -80,7 +80,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 		return err
 	}
 
-	registered := s.streams.registerStream(subscription, output.Cancel)
+	registered := s.streams.registerStream(subscription, output)
 	defer s.streams.unregisterStream(registered)
 	if request.Generation == 0 {
 		err = opened.createSlot(ctx)
@@ -98,6 +98,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 			Encoding: opened.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase, Anchor: opened.findMissingAnchor(ctx),
 			ResolvedLSNs: slices.DeleteFunc(request.ContendedLSNs, func(lsn pg.LSN) bool { return !opened.log.HasVerdict(lsn) }),
 			ReleasedLSN:  getReleasedLSN(s.slots.GetSlot(subscription.Name)), FollowedEpoch: opened.getFollowedEpoch(),
+			KeepaliveDelay: getKeepaliveDelay(len(s.config.getConfig().Subscriptions)),
 		})
 	}
 	if err == nil {

@@ -233,7 +233,7 @@ func requestPrimary(ctx context.Context, client *protocol.Client, request protoc
 // WatchPromotions returns a restart once another host of the subscriber has been promoted, or nil when
 // ctx is done. The former primary may still accept the session's writes.
 func (t *Timeline) WatchPromotions(ctx context.Context, progress *status.Tracker) error {
-	for t.Latest.Timeline != 0 && task.Sleep(ctx, promotionCheckInterval) == nil {
+	for t.Latest.Timeline != 0 && progress.Idle.Sleep(ctx, promotionCheckInterval) == nil {
 		progress.StartHostCheck()
 		// The request also informs a relay that was down or has lost its disk.
 		stored, relayErr := t.recordPrimary(ctx, t.Latest, "")

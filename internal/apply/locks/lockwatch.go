@@ -8,9 +8,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/connection"
+	"pgfanout/internal/apply/idle"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/base/task"
 )
 
 const (
@@ -40,6 +40,7 @@ type Watcher struct {
 	Timeouts     *TimeoutPolicy
 	Order        *Order
 	CatalogLocks *CatalogState
+	Idle         *idle.Detector
 	// EndSession must precede the termination of the writers, so that their errors are not taken for the cause.
 	EndSession func(cause error)
 	// IsSerial is set while an entry is applied alone, during which the control connection can wait too.
@@ -61,7 +62,7 @@ func (w *Watcher) WatchLocks() (err error) {
 	interval := minLockCheckInterval
 	var lastResponseCount int64
 	var waitDuration time.Duration
-	for task.Sleep(w.Connector.Ctx, interval) == nil {
+	for w.Idle.Sleep(w.Connector.Ctx, interval) == nil {
 		if err := w.releaseCatalogLocks(); err != nil {
 			return err
 		}

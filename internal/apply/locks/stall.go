@@ -13,7 +13,6 @@ import (
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 )
@@ -58,7 +57,7 @@ func (w *StallWatcher) WatchProgress(ctx context.Context) {
 	lastMark := w.StatusTracker.GetConfirmed()
 	advancedAt := time.Now()
 	var lastResponseCount int64
-	for task.Sleep(ctx, stallCheckInterval) == nil {
+	for w.StatusTracker.Idle.Sleep(ctx, stallCheckInterval) == nil {
 		if count := w.Activity.ResponseCount.Load(); count != lastResponseCount {
 			lastResponseCount = count
 			w.lockWaitSamples = 0
@@ -69,7 +68,7 @@ func (w *StallWatcher) WatchProgress(ctx context.Context) {
 			w.StatusTracker.SetStall(nil, "")
 			w.closeConnection()
 		}
-		if time.Since(advancedAt) < StallReportDelay || w.StatusTracker.IsIdle(StallReportDelay) {
+		if time.Since(advancedAt) < StallReportDelay || w.StatusTracker.HasRecentHeartbeat(StallReportDelay) {
 			continue
 		}
 		// The session's own connections report an unreachable subscriber.

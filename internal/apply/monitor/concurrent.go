@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/connection"
+	"pgfanout/internal/apply/idle"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
@@ -27,6 +28,7 @@ const (
 type IndexBuilder struct {
 	Connector  *connection.Connector
 	Logger     *slog.Logger
+	Idle       *idle.Detector
 	retryDelay time.Duration
 }
 
@@ -37,9 +39,13 @@ func (b *IndexBuilder) RunStatements() error {
 		return err
 	}
 	defer sqlconn.Close(conn)
+	var cursor idle.Cursor
 	for err == nil {
-		if err = b.runNextStatement(ctx, conn); errors.Is(err, pgx.ErrNoRows) || store.IsInterruption(err) {
+		b.Idle.TakeChange(&cursor)
+		if err = b.runNextStatement(ctx, conn); store.IsInterruption(err) {
 			err = task.Sleep(ctx, pendingStatementInterval)
+		} else if errors.Is(err, pgx.ErrNoRows) {
+			err = b.Idle.WaitForChange(ctx, &cursor, pendingStatementInterval)
 		}
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 
 	"pgfanout/internal/apply/alter"
 	"pgfanout/internal/apply/connection"
+	"pgfanout/internal/apply/idle"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/status"
@@ -155,8 +156,12 @@ func (c *FileChecker) CheckAtRecovery(ctx context.Context, subscriberStore *stor
 }
 
 // checkInSession ends the session if a table needs a copy, which the next one records.
-func (c *FileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id store.ID) error {
+func (c *FileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id store.ID, cursor *idle.Cursor) error {
 	if time.Now().Before(c.NextCheckTime) {
+		return nil
+	}
+	if !c.StatusTracker.Idle.TakeChange(cursor) {
+		c.StatusTracker.AcceptProbe()
 		return nil
 	}
 	findings, err := c.checkTables(ctx, conn, id, c.StatusTracker.GetAppliedLSN(), false)

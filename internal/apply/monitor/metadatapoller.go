@@ -3,17 +3,20 @@ package monitor
 import (
 	"context"
 	"errors"
+	"reflect"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/cycle"
+	"pgfanout/internal/apply/idle"
 	"pgfanout/internal/apply/sequences"
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
+	"pgfanout/internal/protocol"
 )
 
 const (
@@ -33,6 +36,8 @@ type metadataPoller struct {
 	fillfactors *FillfactorAdjuster
 	cycles      *cycle.Detector
 	waiterTime  time.Time // of the last announceWaiter
+	// followedValues has the publisher's values to which the sequences have last been advanced.
+	followedValues []protocol.SequenceValue
 }
 
 // OpenMetadataPoller fails if the subscription is known to close a cycle.
@@ -59,16 +64,21 @@ func OpenMetadataPoller(c *connection.Connector, relay *status.RelayClient, cycl
 func (f *metadataPoller) FollowPublisher(isCopying func() bool) error {
 	defer sqlconn.Close(f.Conn)
 	var previousDuration time.Duration
+	var cursor idle.Cursor
 	for interval := minFollowInterval; ; {
 		if err := f.serveWaiters(interval); err != nil || f.Ctx.Err() != nil {
 			return err
+		}
+		if !f.relay.Status.Idle.TakeChange(&cursor) && !f.haveSequencesChanged() {
+			continue
 		}
 		start := time.Now()
 		if err := f.checkCycle(); err != nil {
 			return err
 		}
-		if err := errors.Join(f.adjustFillfactors(isCopying()), f.advanceSequences()); f.Ctx.Err() == nil {
+		if err := errors.Join(f.adjustFillfactors(isCopying()), f.advanceSequences()); err != nil && f.Ctx.Err() == nil {
 			f.failures.Record(err)
+			cursor = idle.Cursor{}
 		}
 		// A single long round has awaited the relay or a server; many tables make every round long.
 		duration := time.Since(start)
@@ -124,13 +134,22 @@ func (f *metadataPoller) adjustFillfactors(isCopying bool) error {
 func (f *metadataPoller) advanceSequences() error {
 	ctx, cancel := context.WithTimeout(f.Ctx, connection.ControlTimeout)
 	defer cancel()
+	f.followedValues = nil
 	columns, err := sequences.ListColumns(ctx, f.Conn, f.Store.ID)
 	if len(columns) == 0 {
 		return err
 	}
-	values, err := f.relay.GetClient().GetSequences(ctx, f.Subscription.Name)
-	if err != nil {
+	if f.followedValues, err = f.relay.GetClient().GetSequences(ctx, f.Subscription.Name); err != nil {
 		return err
 	}
-	return sequences.FollowPublisher(ctx, f.Conn, columns, values)
+	return sequences.FollowPublisher(ctx, f.Conn, columns, f.followedValues)
+}
+
+// haveSequencesChanged asks the relay, because most calls of nextval write no WAL.
+func (f *metadataPoller) haveSequencesChanged() bool {
+	if len(f.followedValues) == 0 {
+		return false
+	}
+	values, err := f.relay.GetClient().GetSequences(f.Ctx, f.Subscription.Name)
+	return err != nil || !reflect.DeepEqual(values, f.followedValues)
 }

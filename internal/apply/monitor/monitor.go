@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/connection"
+	"pgfanout/internal/apply/idle"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
@@ -14,6 +15,7 @@ import (
 	"pgfanout/internal/base/netio"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/protocol"
 )
 
 const (
@@ -33,9 +35,12 @@ func (m *Monitor) RunChecks() error {
 	if err := netio.SetAcknowledgmentTimeout(conn.PgConn().Conn(), partitionTimeout); err != nil {
 		return err
 	}
+	detector := &m.StatusTracker.Idle
+	defer detector.RecordActivity() // nothing else would run the probe
 	ticker := time.NewTicker(connection.ConfirmInterval)
 	defer ticker.Stop()
 	m.conn = conn
+	var idleSignal <-chan struct{}
 	for remainingTime := time.Duration(0); err == nil; {
 		select {
 		case <-ticker.C:
@@ -44,6 +49,16 @@ func (m *Monitor) RunChecks() error {
 				check, remainingTime = m.checkAll, m.StatusTracker.ScaleInterval(connection.ConfirmInterval)
 			}
 			err = m.runQueries(check)
+			wasIdle := idleSignal != nil
+			if idleSignal = detector.GetSignal(); idleSignal != nil {
+				remainingTime = 0
+				ticker.Reset(protocol.IdleReportInterval)
+			} else if wasIdle {
+				ticker.Reset(connection.ConfirmInterval)
+			}
+		case <-idleSignal:
+			idleSignal = nil
+			ticker.Reset(connection.ConfirmInterval)
 		case obsolete := <-m.Cleanups:
 			err = m.runQueries(func(ctx context.Context) error {
 				return store.DeleteObsolete(ctx, conn, m.Store.ID, obsolete)
@@ -79,8 +94,10 @@ type Monitor struct {
 	nextCheckpointRecord time.Time
 	nextSavedRowCount    time.Time
 	recordedLSN          pg.LSN // the applied position at the last recordCheckpoint
-	silence              connection.SilenceCounter
-	copiedSizes          map[int64]int64 // by PID, from the last workingPIDsSQL
+	// These skip the queries of the same name while nothing changes.
+	tableCursor, checkpointCursor, savedRowCursor, fileCursor idle.Cursor
+	silence                                                   connection.SilenceCounter
+	copiedSizes                                               map[int64]int64 // by PID, from the last workingPIDsSQL
 }
 
 func (m *Monitor) runQueries(run func(context.Context) error) error {
@@ -90,19 +107,23 @@ func (m *Monitor) runQueries(run func(context.Context) error) error {
 }
 
 func (m *Monitor) checkAll(ctx context.Context) error {
+	hasProbed, err := m.probeSubscriber(ctx)
+	if err != nil {
+		return err
+	}
 	if err := m.recordCheckpoint(ctx); err != nil {
 		return err
 	}
 	if err := m.countSavedRows(ctx); err != nil {
 		return err
 	}
-	if err := m.confirmProgress(ctx); err != nil {
+	if err := m.confirmProgress(ctx, hasProbed); err != nil {
 		return err
 	}
 	if err := m.StatusTracker.TakeLossReport(); err != nil {
 		return err
 	}
-	if start := time.Now(); start.After(m.nextTableCheck) {
+	if start := time.Now(); start.After(m.nextTableCheck) && m.StatusTracker.Idle.TakeChange(&m.tableCursor) {
 		hasChanged, err := m.Tables.HasTableChanged(ctx, m.conn)
 		if err == nil && !hasChanged {
 			hasChanged, err = m.needsRestorer(ctx)
@@ -135,10 +156,24 @@ func (m *Monitor) checkAll(ctx context.Context) error {
 	return m.checkStall(ctx)
 }
 
+// probeSubscriber looks for a change, unless the applier has work that counts as one.
+func (m *Monitor) probeSubscriber(ctx context.Context) (hasProbed bool, err error) {
+	if m.StatusTracker.HasPendingWork() || m.Activity.AwaitCount.Load() > 0 {
+		m.StatusTracker.Idle.RecordActivity()
+		return false, nil
+	}
+	m.StatusTracker.StartProbe()
+	snapshot, err := store.ReadSnapshot(ctx, m.conn)
+	if err == nil {
+		m.StatusTracker.Idle.RecordProbe(snapshot)
+	}
+	return true, err
+}
+
 // recordCheckpoint runs less often once its row has many versions, which an old transaction keeps from being pruned.
 func (m *Monitor) recordCheckpoint(ctx context.Context) error {
 	start := time.Now()
-	if start.Before(m.nextCheckpointRecord) {
+	if start.Before(m.nextCheckpointRecord) || !m.StatusTracker.Idle.TakeChange(&m.checkpointCursor) {
 		return nil
 	}
 	appliedLSN := m.StatusTracker.GetAppliedLSN()
@@ -151,7 +186,7 @@ func (m *Monitor) recordCheckpoint(ctx context.Context) error {
 // countSavedRows precedes the first confirmation of a session, so that the report which ends a wait for a copy has its rows.
 func (m *Monitor) countSavedRows(ctx context.Context) error {
 	start := time.Now()
-	if start.Before(m.nextSavedRowCount) {
+	if start.Before(m.nextSavedRowCount) || !m.StatusTracker.Idle.TakeChange(&m.savedRowCursor) {
 		return nil
 	}
 	rowCount, err := m.Store.ID.EstimateSavedRowCount(ctx, m.conn)
@@ -171,18 +206,18 @@ func RecordFinalNames(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // confirmProgress makes the applied position durable, and proves that the session has not been fenced.
-func (m *Monitor) confirmProgress(ctx context.Context) (err error) {
+func (m *Monitor) confirmProgress(ctx context.Context, hasProbed bool) (err error) {
 	// The session that follows a copy records its tables, and no earlier check may satisfy a wait.
 	if !m.StatusTracker.IsCopying() {
-		if err = m.Files.checkInSession(ctx, m.conn, m.Store.ID); err != nil {
+		if err = m.Files.checkInSession(ctx, m.conn, m.Store.ID, &m.fileCursor); err != nil {
 			return err
 		}
 	}
 	mark, isConfirmed := m.StatusTracker.GetApplied()
-	if isConfirmed {
-		err = store.RequireSameStore(ctx, m.conn)
-	} else {
+	if !isConfirmed {
 		err = store.Flush(ctx, m.conn)
+	} else if !hasProbed {
+		_, err = store.ReadSnapshot(ctx, m.conn)
 	}
 	if err == nil {
 		m.StatusTracker.FinishCheck(mark)

@@ -2,9 +2,8 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/protocol"
@@ -14,12 +13,16 @@ import (
 // pgfanout.wait_for_lsn therefore sends a notification every 500 ms, and both omit their delays for protocol.WaiterDuration.
 const listenSQL = "LISTEN pgfanout_waiter"
 
-// serveWaiters returns after duration, or with the error of the connection.
+// serveWaiters returns after idle.Detector.Sleep, or with the error of the connection.
 func (f *metadataPoller) serveWaiters(duration time.Duration) error {
-	ctx, cancel := context.WithTimeout(f.Ctx, duration)
+	ctx, cancel := context.WithCancel(f.Ctx)
 	defer cancel()
+	go func() {
+		_ = f.relay.Status.Idle.Sleep(ctx, duration)
+		cancel()
+	}()
 	for ctx.Err() == nil {
-		if _, err := f.Conn.WaitForNotification(ctx); err != nil && ctx.Err() != nil && (pgconn.Timeout(err) || f.Ctx.Err() != nil) {
+		if _, err := f.Conn.WaitForNotification(ctx); err != nil && ctx.Err() != nil && (errors.Is(err, context.Canceled) || f.Ctx.Err() != nil) {
 			break
 		} else if err != nil {
 			return err
@@ -34,6 +37,7 @@ func (f *metadataPoller) announceWaiter() {
 		return
 	}
 	f.waiterTime = time.Now()
+	f.relay.Status.Idle.RecordActivity()
 	f.Activity.Waiters.Announce(f.waiterTime.Add(protocol.WaiterDuration))
 	ctx, cancel := context.WithTimeout(f.Ctx, status.ReportTimeout)
 	defer cancel()

@@ -51,14 +51,27 @@ func (p *Tracker) ScaleInterval(interval time.Duration) time.Duration {
 
 // SendReports runs until ctx ends. A failure is left to the stream to detect.
 func (r *RelayClient) SendReports(ctx context.Context) {
-	for {
+	for reportTime := time.Now(); ; {
+		timeout := r.Status.ScaleInterval(connection.ConfirmInterval) + reportDelay
+		idleSignal := r.Status.Idle.GetSignal()
+		if idleSignal != nil {
+			timeout = protocol.MaxIdleReportInterval
+		}
 		select {
 		case <-r.Status.checked:
-		case <-time.After(r.Status.ScaleInterval(connection.ConfirmInterval) + reportDelay):
+		case <-idleSignal:
+			if r.Status.Idle.IsIdle() {
+				continue // the check that has run the probe triggers the report
+			}
+		case <-time.After(timeout - time.Since(reportTime)):
+			if idleSignal != nil {
+				r.Status.Idle.RecordActivity()
+			}
 		case <-ctx.Done():
 			return
 		}
 		_, _ = r.SendReport(ctx)
+		reportTime = time.Now()
 	}
 }
 
@@ -89,6 +102,7 @@ func (r *RelayClient) SendReport(ctx context.Context) (protocol.ReportReceipt, e
 	defer r.mutex.Unlock()
 	if client == r.client {
 		r.Status.recordReceipt(report.Generation, receipt.Time, err)
+		r.Status.reachedPeers.Store(&receipt.ReachedPeers)
 		r.Status.isRelayStalled.Store(receipt.RelayStall != "")
 	}
 	return receipt, err

@@ -49,7 +49,7 @@ func (p *Tracker) GetReport() protocol.Report {
 	if p.timeline != 0 {
 		report.Check.After = min(report.Check.After, p.checkTimes.hostsCheckedAfter)
 	}
-	report.NeedsCopyTurn = p.NeedsCopyTurn.Load()
+	report.NeedsCopyTurn, report.IsIdle = p.NeedsCopyTurn.Load(), p.Idle.IsIdle()
 	switch current, position := p.getProblem(), p.CopyQueuePosition.Load(); {
 	case position > 0 && (current == nil || current.State == protocol.StateDisconnected):
 		report.State = protocol.StateCopying

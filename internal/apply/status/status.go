@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/idle"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/store"
@@ -32,6 +33,7 @@ type checkTimes struct {
 	lastReceipt       protocol.RelayTime
 	checkStartedAfter protocol.RelayTime
 	checkedAfter      protocol.RelayTime
+	probeStartedAfter protocol.RelayTime
 	// These two are the same for the comparisons of the subscriber's hosts.
 	hostCheckStartedAfter, hostsCheckedAfter protocol.RelayTime
 }
@@ -40,6 +42,7 @@ type checkTimes struct {
 type Tracker struct {
 	FlushShare    flushShare
 	Startup       startupWatcher
+	Idle          idle.Detector
 	Subscription  string
 	ReplayCount   atomic.Int64
 	Copy          copier.Progress
@@ -51,6 +54,7 @@ type Tracker struct {
 	// isRelayStalled reports that the relay of the last receipt receives no WAL.
 	isRelayStalled atomic.Bool
 	intervalFactor atomic.Int64
+	reachedPeers   atomic.Pointer[[]string] // of the last receipt
 	// These mirror the fields of protocol.Report and protocol.ReportReceipt.
 	NeedsCopyTurn     atomic.Bool
 	CopyQueuePosition atomic.Int64
@@ -67,6 +71,7 @@ type Tracker struct {
 	sessionID   protocol.SessionID
 	epoch       store.Epoch
 	idleAt      time.Time // see ObserveBuffer
+	isCurrent   bool      // the last received buffer has set idleAt
 	// sessionSequence is applied.Sequence at the start of the session.
 	sessionSequence int64
 	// problem is the last session's error. It is cleared when a stream opens, or, if it stopped the
@@ -98,6 +103,8 @@ func (p *Tracker) resetCheckTimes() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.checkTimes = checkTimes{}
+	p.reachedPeers.Store(nil)
+	p.Idle.RecordActivity()
 }
 
 // recordReceipt takes the current relay's answer to a report of the given generation.
@@ -106,7 +113,10 @@ func (p *Tracker) recordReceipt(generation protocol.Generation, receiptTime prot
 	defer p.mutex.Unlock()
 	if err == nil {
 		p.checkTimes.lastReceipt = receiptTime
-	} else if sessionerror.Classify(err) == protocol.StateLost && generation != 0 && generation == p.info.Generation {
+		return
+	}
+	p.Idle.RecordActivity()
+	if sessionerror.Classify(err) == protocol.StateLost && generation != 0 && generation == p.info.Generation {
 		p.lossReport = err
 	}
 }
@@ -131,6 +141,7 @@ func (p *Tracker) StartSession(state *order.State, adopted map[pg.LSN]order.Adop
 	p.confirmed = p.getMark()
 	p.stall = nil
 	p.longStatement = ""
+	p.isCurrent = false
 	p.checkTimes.checkedAfter = p.checkTimes.checkStartedAfter
 	p.sessionID = protocol.SessionID(rand.Uint64())
 }
@@ -271,6 +282,20 @@ func (p *Tracker) StartCheck() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.checkTimes.checkStartedAfter = p.checkTimes.lastReceipt
+}
+
+// StartProbe precedes the query for idle.Detector.RecordProbe.
+func (p *Tracker) StartProbe() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.checkTimes.probeStartedAfter = p.checkTimes.lastReceipt
+}
+
+// AcceptProbe replaces StartCheck if the last probe has found no change since the last check.
+func (p *Tracker) AcceptProbe() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.checkTimes.checkStartedAfter = max(p.checkTimes.checkStartedAfter, p.checkTimes.probeStartedAfter)
 }
 
 // FinishCheck records that the query after StartCheck has succeeded and that mark is durable.

@@ -36,10 +36,11 @@ func Flush(ctx context.Context, conn *pgx.Conn) error {
 	return execDurably(ctx, conn, "SELECT pg_catalog.pg_logical_emit_message(true, 'pgfanout', '') WHERE "+isSameStoreSQL)
 }
 
-// RequireSameStore fails if a restore has replaced the records of the session that conn has joined.
-func RequireSameStore(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, "SELECT "+isSameStoreSQL)
-	return err
+// ReadSnapshot returns a text that changes when any transaction with an XID ends on the server. It fails if a restore has
+// replaced the records of the session that conn has joined.
+func ReadSnapshot(ctx context.Context, conn *pgx.Conn) (snapshot string, err error) {
+	err = conn.QueryRow(ctx, "SELECT pg_catalog.pg_current_snapshot()::text, "+isSameStoreSQL).Scan(&snapshot, nil)
+	return snapshot, err
 }
 
 // IsReplaced reports whether err results from a restore or rewrite of the records, after which a new session is needed.

@@ -95,6 +95,15 @@ func (s *Set) collectStatuses(ctx context.Context, getStatus func(*protocol.Clie
 	return statuses, errs
 }
 
+// WakeAppliers sends a protocol.WakeRequest to all relays. The status of a relay shows its failure.
+func (s *Set) WakeAppliers(ctx context.Context, subscriptions []string) {
+	var group sync.WaitGroup
+	for _, client := range s.clients {
+		group.Go(func() { _ = client.WakeAppliers(ctx, subscriptions) })
+	}
+	group.Wait()
+}
+
 // CallAny calls request for one relay after another, until it succeeds.
 func (s *Set) CallAny(request func(*protocol.Client) error) error {
 	var errs []error

@@ -3,12 +3,14 @@ package status
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
@@ -108,6 +110,7 @@ func (c *Collector) waitForPosition(ctx context.Context, lsn *pg.LSN, readPublis
 	if c.firstWaitTime.IsZero() {
 		c.firstWaitTime = time.Now()
 	}
+	defer c.keepAppliersActive(ctx)()
 	for startTime := time.Now(); ; {
 		c.pollPublisher(ctx, readPublisher)
 		// A request that ctx cancelled would misreport its relay as unreachable.
@@ -130,6 +133,27 @@ func (c *Collector) waitForPosition(ctx context.Context, lsn *pg.LSN, readPublis
 			return pending
 		}
 		time.Sleep(interval)
+	}
+}
+
+// keepAppliersActive makes idle appliers check their subscribers, which checkApplied requires, until stop is called.
+func (c *Collector) keepAppliersActive(ctx context.Context) (stop func()) {
+	names := c.Names
+	if len(names) == 0 {
+		for index := range c.Config.Subscriptions {
+			names = append(names, c.Config.Subscriptions[index].Name)
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for ; ctx.Err() == nil; _ = task.Sleep(ctx, protocol.WakeInterval) {
+			c.Relays.WakeAppliers(ctx, names)
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
 	}
 }
 

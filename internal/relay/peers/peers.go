@@ -22,7 +22,6 @@ import (
 type Peer struct {
 	Name   string
 	Status protocol.RelayStatus
-	Slots  []protocol.SlotStatus
 	Err    error
 	// Lead is the time for which the peer, while streaming, has had a position that the local log lacks.
 	Lead time.Duration
@@ -31,6 +30,7 @@ type Peer struct {
 	IsLocalCutOff bool
 
 	client *protocol.Client
+	slots  map[string]*protocol.SlotStatus // by name
 	// leadStatus is the oldest status of the peer that was ahead of the local log at leadStartedAt.
 	leadStatus    protocol.RelayStatus
 	leadStartedAt time.Time
@@ -82,10 +82,8 @@ func (p Peer) CanSupplyData(bootstrapID int64, primary pg.Incarnation) bool {
 
 // FindSlot returns the peer's view of one generation of a slot, or zero.
 func (p Peer) FindSlot(name string, generation int64) protocol.SlotStatus {
-	for index := range p.Slots {
-		if current := &p.Slots[index]; current.Name == name && int64(current.Generation) == generation {
-			return *current
-		}
+	if current := p.slots[name]; current != nil && int64(current.Generation) == generation {
+		return *current
 	}
 	return protocol.SlotStatus{}
 }
@@ -135,6 +133,16 @@ func (s *Set) ListPeers() []Peer {
 	return peers
 }
 
+// ListReachedNames implements protocol.ReportReceipt.ReachedPeers.
+func (s *Set) ListReachedNames() (names []string) {
+	for _, peer := range s.ListPeers() {
+		if peer.Err == nil {
+			names = append(names, peer.Name)
+		}
+	}
+	return names
+}
+
 func (s *Set) findObserved(name string) Peer {
 	if index := slices.IndexFunc(s.observed, func(observed Peer) bool { return observed.Name == name }); index >= 0 {
 		return s.observed[index]
@@ -167,7 +175,10 @@ func (s *Set) Poll(ctx context.Context) []Peer {
 			status, peer.Err = peer.client.GetCommonStatus(ctx)
 			if peer.Err == nil {
 				peer.Status = status.Relay
-				peer.Slots = status.Slots
+				peer.slots = make(map[string]*protocol.SlotStatus, len(status.Slots))
+				for index := range status.Slots {
+					peer.slots[status.Slots[index].Name] = &status.Slots[index]
+				}
 			}
 		})
 	}

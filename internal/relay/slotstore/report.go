@@ -20,6 +20,14 @@ type Report struct {
 	isPending  bool // not yet written to the table
 }
 
+// isOverdue reports whether the next report should have arrived. maxAge applies to an applier that is not idle.
+func (r *Report) isOverdue(maxAge time.Duration) bool {
+	if r.IsIdle {
+		maxAge = protocol.MaxIdleReportInterval
+	}
+	return time.Since(r.ReceivedAt) > maxAge
+}
+
 // admission records that the position of an applier's session is part of the history of a log. A log is
 // opened again whenever entries are removed from its end.
 type admission struct {
@@ -69,7 +77,7 @@ func (s *Store) RecordReport(report protocol.Report) {
 	defer s.mutex.Unlock()
 	// The applier of a replaced subscriber must not hide the current one.
 	if last := s.reports[report.Subscription]; last != nil && report.Generation != 0 && report.Generation < last.Generation &&
-		s.isAdmitted(last) && time.Since(last.ReceivedAt) < time.Second {
+		s.isAdmitted(last) && !last.isOverdue(time.Second) {
 		return
 	}
 	s.reports[report.Subscription] = &Report{Report: report, ReceivedAt: time.Now(), isPending: true}
@@ -125,7 +133,7 @@ func (s *Store) takeProgress(current slot.Slot, policy slot.WritePolicy) slot.Sl
 	confirmed := pg.Position{LSN: report.ConfirmedLSN, Anchor: report.Anchor}
 	next, _ := current.Advance(int64(report.Generation), report.RestartLSN, confirmed) // a refused report changes nothing
 	// The last report of a stopped applier is written in any case.
-	policy.IsDue = policy.IsDue || time.Since(report.ReceivedAt) > maxPendingAge/2
+	policy.IsDue = policy.IsDue || report.isOverdue(maxPendingAge/2)
 	if !policy.ShouldWrite(current, next) {
 		return current
 	}

@@ -62,6 +62,7 @@ type Store struct {
 
 	mutex      sync.Mutex // guards the fields below
 	local      localCopy
+	findLocal  func(name string) slot.Slot // in local.Slots
 	reports    map[string]*Report
 	admissions map[string]admission
 }
@@ -76,7 +77,7 @@ func New(monitor *hosts.Monitor, data *datastore.Store, filesystem vfs.FS, path 
 	if err := statefile.Load(filesystem, path, &s.local); err != nil {
 		logger.Warn("slots are unavailable until the publisher is reached", "error", err)
 	}
-	s.saved = s.local
+	s.saved, s.findLocal = s.local, newSlotFinder(s.local.Slots)
 	return s
 }
 
@@ -88,7 +89,11 @@ func (s *Store) ListSlots() []slot.Slot {
 }
 
 // GetSlot returns the local copy of a slot, which has Generation 0 if the slot is absent.
-func (s *Store) GetSlot(name string) slot.Slot { return findSlot(s.ListSlots(), name) }
+func (s *Store) GetSlot(name string) slot.Slot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.findLocal(name)
+}
 
 func findSlot(slots []slot.Slot, name string) slot.Slot {
 	for index := range slots { // slices.IndexFunc would copy each slot
@@ -261,8 +266,10 @@ func (s *Store) readTable(ctx context.Context, conn *pgx.Conn, primary hosts.Pri
 }
 
 func (s *Store) replaceLocalCopy(primary hosts.Primary, slots, former []slot.Slot) {
+	findCurrent := newSlotFinder(slots)
 	s.mutex.Lock()
-	previous := s.local
+	previous, findPrevious := s.local, s.findLocal
+	s.findLocal = findCurrent
 	s.local.Incarnation = primary.Status.GetIncarnation()
 	s.local.ReadLSN = primary.Status.FlushLSN
 	s.local.Slots = slots
@@ -271,7 +278,6 @@ func (s *Store) replaceLocalCopy(primary hosts.Primary, slots, former []slot.Slo
 	s.local.updateDroppedNames(&previous)
 	s.revokeAdmissions(previous.Slots, slots)
 	s.mutex.Unlock()
-	findPrevious := newSlotFinder(previous.Slots)
 	for _, current := range slots {
 		known := findPrevious(current.Name)
 		if known.Generation != 0 && known.Generation != current.Generation {
