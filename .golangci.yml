@@ -25,6 +25,9 @@ linters:
           list-mode: lax
           allow: [pgfanout/internal/base, pgfanout/internal/config, pgfanout/internal/format/failure]
           deny: [{ pkg: pgfanout/ }]
+        base-isolation:
+          files: ["**/internal/base/isolation/**", "!$test"]
+          deny: [{ pkg: pgfanout/ }]
         format:
           files: ["**/internal/format/**", "!$test"]
           list-mode: lax

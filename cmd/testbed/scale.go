@@ -25,8 +25,8 @@ func newScaleCommand() *cobra.Command {
 		Example: "  testbed scale large\n  testbed scale backlog --size 2GiB\n  testbed scale prepared --duration 1m --commits 100000",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if options.OpenCount < 1 || options.SubscriberCount < 1 || options.ClientCount < 1 || options.RestartCount < 1 {
-				return errors.New("--open, --subscribers, --clients and --restarts must be positive")
+			if options.OpenCount < 1 || options.SubscriberCount < 1 || options.ClientCount < 1 || options.AppliersPerMachine < 1 || options.RestartCount < 1 {
+				return errors.New("--open, --subscribers, --clients, --per-machine and --restarts must be positive")
 			}
 			if size != "" {
 				if err := options.Size.UnmarshalText([]byte(size)); err != nil {
@@ -63,6 +63,8 @@ func newScaleCommand() *cobra.Command {
 	flags.IntVar(&options.OpenCount, "open", 5000, "open, copy-added, copy-widened: number of open or prepared transactions")
 	flags.IntVar(&options.SubscriberCount, "subscribers", 1, "open, large: number of subscribers")
 	flags.IntVar(&options.ClientCount, "clients", 500, "subscriptions, clients: number of subscriptions")
+	flags.IntVar(&options.AppliersPerMachine, "per-machine", 200, "subscriptions: number of appliers that one up command runs; 1 starts each by itself")
+	flags.DurationVar(&options.IdleDuration, "idle-duration", time.Minute, "subscriptions: duration of the measurement without load")
 	flags.IntVar(&options.TableCount, "tables", 1000, "clients: number of further tables, of 40 columns each")
 	flags.BoolVar(&options.ReceivesTables, "receive-tables", false, "clients: every subscription receives those tables")
 	flags.StringVar(&options.Workload, "workload", "freight", "prepared: name of the workload")

@@ -20,7 +20,6 @@ import (
 	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -138,14 +137,13 @@ func (a *applier) run(ctx context.Context, registry prometheus.Registerer, maint
 	}
 	defer func() { a.relay.GetClient().Close() }()
 	defer a.clients.Close()
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	cfg := a.config
-	tasks.Go(func() { a.relay.SendReports(ctx) })
-	tasks.Go(func() { cancel(watchEpochs(ctx, cfg, &a.clients, a.statusTracker, a.claimedEpochs)) })
-	tasks.Go(func() { maintainLease(ctx) })
+	group := connection.NewTaskGroup(ctx)
+	defer group.Tasks.Wait()
+	defer group.Cancel(nil)
+	ctx, cfg := group.Ctx, a.config
+	group.StartGoroutine(func() { a.relay.SendReports(ctx) })
+	group.StartTask(func() error { return watchEpochs(ctx, cfg, &a.clients, a.statusTracker, a.claimedEpochs) })
+	group.StartGoroutine(func() { maintainLease(ctx) })
 	err := a.runSessions(ctx)
 	if errors.Is(context.Cause(ctx), sessionerror.ErrSuperseded) {
 		return sessionerror.ErrSuperseded

@@ -14,6 +14,7 @@ import (
 	"pgfanout/internal/apply"
 	"pgfanout/internal/apply/sessionerror"
 	applystatus "pgfanout/internal/apply/status"
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/monitoring"
 	"pgfanout/internal/cli/provision"
@@ -76,20 +77,9 @@ when that applier fails, and waits again instead of exiting with code 4. It also
 		Example: "  pgfanout apply warehouse_1\n  pgfanout apply warehouse_1 --standby\n  pgfanout apply warehouse_1 --create-tables",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
-			applier := daemon{
-				kind: "subscription", name: subscription.Name, metricsAddress: subscription.MetricsAddress, run: apply.Run,
-				readiness: monitoring.Readiness{
-					MetricName: "pgfanout_apply_state", ReadyStates: []string{string(protocol.StateStreaming), string(protocol.StateCopying), string(applystatus.StateStandby)},
-				},
-			}
-			if isStandby {
-				applier.run = apply.RunStandby
-			}
-			if shouldCreateTables {
-				if err := cfg.RequirePublisherDSN(); err != nil {
-					return fmt.Errorf("--create-tables reads the publisher: %w", err)
-				}
-				applier.run = applier.run.createTablesAndApply
+			applier, err := newApplierDaemon(cfg, subscription, isStandby, shouldCreateTables)
+			if err != nil {
+				return err
 			}
 			tuneApplierRuntime()
 			return a.runDaemon(ctx, cfg, applier)
@@ -98,6 +88,25 @@ when that applier fails, and waits again instead of exiting with code 4. It also
 	command.Flags().BoolVar(&shouldCreateTables, "create-tables", false, "at the start, create missing tables, keys and types; reads the publisher")
 	command.Flags().BoolVar(&isStandby, "standby", false, "wait until no other applier of the subscription is active")
 	return command
+}
+
+func newApplierDaemon(cfg *config.Config, subscription *config.Subscription, isStandby, shouldCreateTables bool) (daemon, error) {
+	applier := daemon{
+		kind: "subscription", name: subscription.Name, metricsAddress: subscription.MetricsAddress, run: apply.Run,
+		readiness: monitoring.Readiness{
+			MetricName: "pgfanout_apply_state", ReadyStates: []string{string(protocol.StateStreaming), string(protocol.StateCopying), string(applystatus.StateStandby)},
+		},
+	}
+	if isStandby {
+		applier.run = apply.RunStandby
+	}
+	if shouldCreateTables {
+		if err := cfg.RequirePublisherDSN(); err != nil {
+			return applier, fmt.Errorf("--create-tables reads the publisher: %w", err)
+		}
+		applier.run = applier.run.createTablesAndApply
+	}
+	return applier, nil
 }
 
 // createTablesAndApply retries a failed creation in the background, so that an applier whose tables
@@ -114,6 +123,7 @@ func (runApplier daemonFunction) createTablesAndApply(ctx context.Context, cfg *
 	defer cancel()
 	created := make(chan struct{})
 	group.Go(func() {
+		defer isolation.ContainPanic(ctx)
 		defer close(created)
 		for {
 			err := provision.CreateTables(ctx, cfg, subscription, logger)
@@ -145,6 +155,9 @@ func (a *application) runDaemon(ctx context.Context, cfg *config.Config, d daemo
 	err := d.run(ctx, cfg, d.name, logger, registry)
 	code := exitFailure
 	switch {
+	case errors.Is(err, isolation.ErrAbandoned):
+		logger.Error("the applier leaves the shared process", "error", err)
+		return isolation.ErrAbandoned
 	case err == nil || (ctx.Err() != nil && errors.Is(err, context.Canceled)):
 		logger.Info("stopped")
 		return nil

@@ -24,6 +24,14 @@ func tuneApplierRuntime() {
 	}
 }
 
+// tuneSharedRuntime makes the garbage collector keep a process with many appliers below 1 GiB, unless their live heap is larger.
+func tuneSharedRuntime() {
+	const minMemoryLimit = 640 << 20
+	if os.Getenv("GOMEMLIMIT") == "" {
+		(&memoryLimiter{minLimit: minMemoryLimit}).updateLimit()
+	}
+}
+
 // tuneRelayRuntime makes the garbage collector keep a relay within its memory target, to which bufferSize,
 // the budget of the decoder's buffers, adds. If the live heap is larger, as with a very large row, the limit
 // follows it, because the collector would otherwise run continuously.

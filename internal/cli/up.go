@@ -9,6 +9,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,7 @@ const configPollInterval = 500 * time.Millisecond
 type upOptions struct {
 	machine            string
 	shouldCreateTables bool
+	isSharedProcess    bool // see sharedappliers.go
 }
 
 func (a *application) newUpCommand() *cobra.Command {
@@ -35,7 +37,9 @@ func (a *application) newUpCommand() *cobra.Command {
 With --machine, these are the tables whose machine key has that value. Without it, they are the
 tables whose machine key is absent or equals the host name. The applier of a subscription that
 lists several machines runs on each of them, with --standby. When the configuration file changes,
-processes are started, stopped and restarted to match it; an invalid file changes nothing.`,
+processes are started, stopped and restarted to match it; an invalid file changes nothing.
+
+More than ` + strconv.Itoa(maxSeparateApplierCount) + ` appliers share one child process.`,
 		Example: "  pgfanout up\n  pgfanout up --machine warehouse-1 -c /etc/pgfanout/pgfanout.toml",
 		Args:    cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, _ []string) error {
@@ -44,6 +48,8 @@ processes are started, stopped and restarted to match it; an invalid file change
 	}
 	command.Flags().StringVar(&options.machine, "machine", "", "run the processes whose machine key is `NAME`")
 	command.Flags().BoolVar(&options.shouldCreateTables, "create-tables", false, "pass --create-tables to every applier")
+	command.Flags().BoolVar(&options.isSharedProcess, sharedProcessFlag, false, "")
+	_ = command.Flags().MarkHidden(sharedProcessFlag) // fails only for an unknown flag
 	return command
 }
 
@@ -60,12 +66,18 @@ func (a *application) superviseProcesses(ctx context.Context, cfg *config.Config
 		return fmt.Errorf("find the pgfanout binary: %w", err)
 	}
 	children := &supervisor.Supervisor{Executable: executable, Output: a.stderr, Logger: a.logger, FinalExitCodes: []int{exitSuperseded}}
+	if options.isSharedProcess {
+		tuneSharedRuntime()
+		children.RunShared = func(ctx context.Context, process supervisor.Process) (int, error) {
+			return a.runSharedApplier(ctx, cfg, process.Arguments[1], options)
+		}
+	}
 	defer children.SetProcesses(nil)
 	children.SetProcesses(processes)
 	for lastError := ""; task.Sleep(ctx, configPollInterval) == nil; {
 		previous := processes
 		if processes, err = a.reloadProcesses(cfg, options); err != nil {
-			if err.Error() != lastError {
+			if err.Error() != lastError && !options.isSharedProcess { // its parent logs the error
 				a.logger.Error("the configuration file is invalid; the running processes are unchanged", "error", err)
 			}
 			lastError = err.Error()
@@ -94,20 +106,21 @@ func (a *application) listProcesses(cfg *config.Config, options upOptions) (proc
 	isLocal := func(machine string) bool {
 		return machine == options.machine || machine == cmp.Or(options.machine, hostname)
 	}
-	addProcess := func(arguments []string, keys ...any) {
+	newProcess := func(name string, arguments []string, keys ...any) supervisor.Process {
 		revision, marshalErr := json.Marshal(append(keys, cfg.CredentialsDirectory))
 		err = errors.Join(err, marshalErr)
-		processes = append(processes, supervisor.Process{
-			Name: arguments[0] + " " + arguments[1], Revision: string(revision),
+		return supervisor.Process{
+			Name: name, Revision: string(revision),
 			Arguments: append(arguments, "--config", cfg.Path, "--log-format", a.logFormat, "--log-level", a.logLevel),
-		})
+		}
 	}
 	for _, relay := range cfg.Relays {
 		if isLocal(relay.Machine) {
 			err = errors.Join(err, cfg.RequireRelayKeys(&relay))
-			addProcess([]string{"relay", relay.Name}, relay, cfg.Publisher.DSN)
+			processes = append(processes, newProcess("relay "+relay.Name, []string{"relay", relay.Name}, relay, cfg.Publisher.DSN))
 		}
 	}
+	var appliers []supervisor.Process
 	for _, subscription := range cfg.Subscriptions {
 		if slices.ContainsFunc(subscription.Machine.ListNames(), isLocal) {
 			err = errors.Join(err, cfg.RequireSubscriberDSN(&subscription))
@@ -118,8 +131,15 @@ func (a *application) listProcesses(cfg *config.Config, options upOptions) (proc
 			if options.shouldCreateTables {
 				arguments = append(arguments, "--create-tables")
 			}
-			addProcess(arguments, subscription)
+			appliers = append(appliers, newProcess("apply "+subscription.Name, arguments, subscription))
 		}
 	}
-	return processes, err
+	if options.isSharedProcess {
+		return appliers, err
+	}
+	if len(appliers) > maxSeparateApplierCount {
+		arguments := []string{"up", "--" + sharedProcessFlag, "--machine=" + options.machine, "--create-tables=" + strconv.FormatBool(options.shouldCreateTables)}
+		appliers = []supervisor.Process{newProcess("appliers", arguments)}
+	}
+	return append(processes, appliers...), err
 }

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"time"
 
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/socketowner"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
@@ -98,7 +99,7 @@ func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, e
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err != nil || c.mayOmitTLS && socketowner.IsTrustMutual(conn, c.relay.DataDirectory) {
+	if conn, err = isolation.AdoptSocket(ctx, conn, err); err != nil || c.mayOmitTLS && socketowner.IsTrustMutual(conn, c.relay.DataDirectory) {
 		return conn, err
 	}
 	tlsConfig, err := c.loadTLS()

@@ -91,3 +91,13 @@ func readMemoryField(pid int, name string) (int64, error) {
 	}
 	return kibibytes << 10, nil
 }
+
+// SumTree returns the sum of read for a process and its descendants. It omits a descendant that exits meanwhile.
+func SumTree[Value ~int64](pid int, read func(pid int) (Value, error)) (Value, error) {
+	total, err := read(pid)
+	for _, child := range listChildren(pid) {
+		value, _ := SumTree(child, read)
+		total += value
+	}
+	return total, err
+}

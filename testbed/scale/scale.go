@@ -31,6 +31,8 @@ type Options struct {
 	SubscriberCount int
 	// ClientCount is the number of subscriptions in "subscriptions" and "clients", and TableCount that of further tables in "clients".
 	ClientCount, TableCount int
+	// AppliersPerMachine is the number of appliers that each `up` runs in "subscriptions". With 1, they run without `up`.
+	AppliersPerMachine int
 	// ReceivesTables adds those tables to the slice of each client.
 	ReceivesTables bool
 	// In "prepared", Workload runs at Rate transactions a second until both PreparedDuration has
@@ -39,8 +41,8 @@ type Options struct {
 	Rate             float64
 	PreparedDuration time.Duration
 	CommitCount      int64
-	// LagDuration is the duration of one measurement of lag.
-	LagDuration time.Duration
+	// LagDuration is the duration of one measurement of lag, and IdleDuration that of the idle cost.
+	LagDuration, IdleDuration time.Duration
 	// RestartCount is the number of timed restarts of a daemon at each age or size.
 	RestartCount                int
 	RelayKeys, SubscriptionKeys topology.Keys

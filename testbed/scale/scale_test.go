@@ -38,8 +38,8 @@ func TestScenariosAtSmallSizes(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 			defer cancel()
 			report, err := Run(ctx, test.name, Options{
-				Size: test.size, RowSize: 512, OpenCount: 50, SubscriberCount: 1, ClientCount: 40, TableCount: 40, ReceivesTables: true, Workload: "freight", Rate: 200, PreparedDuration: time.Second, CommitCount: 500,
-				LagDuration: 200 * time.Millisecond, RestartCount: 1, Progress: t.Output(),
+				Size: test.size, RowSize: 512, OpenCount: 50, SubscriberCount: 1, ClientCount: 40, AppliersPerMachine: 30, TableCount: 40, ReceivesTables: true, Workload: "freight", Rate: 200, PreparedDuration: time.Second, CommitCount: 500,
+				LagDuration: 200 * time.Millisecond, IdleDuration: 200 * time.Millisecond, RestartCount: 1, Progress: t.Output(),
 				RelayKeys: topology.Keys{"buffer_size": "256KiB", "segment_size": "256KiB"},
 			})
 			topology.RequireNoError(t, err)

@@ -32,6 +32,13 @@ const (
 	maxFleetLagMilliseconds = 1000
 	maxFleetFailoverSeconds = 10
 	maxStatusSeconds        = 1
+	maxIdlePercent          = 0.1
+	maxIdleTransactionRate  = 1
+	fullFleetSize           = 1000
+	// These limits apply to one `up` with at most fullMachineSize appliers.
+	fullMachineSize        = 200
+	maxMachineMebibytes    = 1024
+	maxMachineStartSeconds = 30
 
 	stockSchema = "CREATE TABLE stock (depot int, item int, quantity int NOT NULL, label text, PRIMARY KEY (depot, item));"
 	// writeStockSQL commits $2 single-row transactions. A depot has 1,000 items, so most of a long run consists of updates.
@@ -44,6 +51,8 @@ const (
 // fleet is the state of the scenario "subscriptions": two relays, TLS, and one real applier for each depot.
 type fleet struct {
 	*cluster
+	servers     []*pgserver.Server
+	appliers    []*topology.Daemon // an applier or an `up` for each machine
 	commitCount atomic.Int64
 }
 
@@ -71,18 +80,29 @@ func (r *runner) runSubscriptions(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	f := &fleet{cluster: &cluster{runner: r, Topology: top}, servers: servers}
+	for index := 0; index < r.ClientCount; index += r.AppliersPerMachine {
+		daemon := top.Subscribers[index].Applier
+		if machine := r.getMachineName(index); r.AppliersPerMachine > 1 {
+			daemon = top.AddCommand(machine, "up", "--machine", machine)
+		}
+		f.appliers = append(f.appliers, daemon)
+	}
 	defer func() {
 		if err != nil {
-			for _, daemon := range []*topology.Daemon{top.Relays[0].Daemon, top.Relays[1].Daemon, top.Subscribers[0].Applier} {
+			for _, daemon := range []*topology.Daemon{top.Relays[0].Daemon, top.Relays[1].Daemon, f.appliers[0]} {
 				err = fmt.Errorf("--- log of %s\n%s\n%w", daemon.Name, daemon.ReadLogTail(), err)
 			}
 		}
 		err = errors.Join(err, top.Close())
 	}()
-	f := &fleet{cluster: &cluster{runner: r, Topology: top}}
 	return runSteps(ctx, f.startFleet, f.measureIdleCost, func(ctx context.Context) error {
 		return f.runUnderLoad(ctx, f.measureLoad, f.killRelay, f.killAppliers)
 	}, f.compareFleet)
+}
+
+func (r *runner) getMachineName(subscriptionIndex int) string {
+	return fmt.Sprint("machine_", subscriptionIndex/r.AppliersPerMachine)
 }
 
 func (r *runner) getFleetOptions(servers []*pgserver.Server) topology.Options {
@@ -94,7 +114,7 @@ func (r *runner) getFleetOptions(servers []*pgserver.Server) topology.Options {
 	for index := range r.ClientCount {
 		name := fmt.Sprint("depot_", index)
 		statements = append(statements, fmt.Sprintf("CREATE PUBLICATION %s FOR TABLE stock WHERE (depot = %d)", name, index))
-		subscription := topology.Subscription{Name: name, Publications: []string{name}, Server: servers[index%len(servers)], Keys: topology.Keys{"two_phase": false}}
+		subscription := topology.Subscription{Name: name, Publications: []string{name}, Server: servers[index%len(servers)], Keys: topology.Keys{"two_phase": false, "machine": r.getMachineName(index)}}
 		maps.Copy(subscription.Keys, r.SubscriptionKeys)
 		if index < probedCount {
 			subscription.Publications = append(subscription.Publications, probe.Publication)
@@ -120,8 +140,8 @@ func (f *fleet) startFleet(ctx context.Context) error {
 		return err
 	}
 	f.logf("starting %d appliers in %s", f.ClientCount, f.Directory)
-	return f.recordDuration("first copies of all subscriptions", 0, func() error {
-		for _, daemon := range f.ListDaemons() {
+	return f.recordDuration("first copies of all subscriptions", selectLimit(f.ClientCount <= fullMachineSize, maxMachineStartSeconds), func() error {
+		for _, daemon := range append([]*topology.Daemon{f.Relays[0].Daemon, f.Relays[1].Daemon}, f.appliers...) {
 			if err := daemon.Start(); err != nil {
 				return err
 			}
@@ -159,59 +179,73 @@ func (f *fleet) waitUntilAllApplied(ctx context.Context) error {
 }
 
 // cpuUsage has the cores that the processes used during an interval.
-type cpuUsage struct{ relays, busiestRelay, appliers float64 }
+type cpuUsage struct{ relays, busiestRelay, appliers, subscribers float64 }
 
 func (f *fleet) measureCPU(action func() error) (usage cpuUsage, err error) {
-	readTimes := func() map[*topology.Daemon]time.Duration {
-		times := map[*topology.Daemon]time.Duration{}
-		for _, daemon := range f.ListDaemons() {
-			if daemon.IsRunning() {
-				var readErr error
-				times[daemon], readErr = process.ReadCPUTime(daemon.GetPID())
-				err = cmp.Or(err, readErr)
+	startMeasurement := func(pids ...int) (getCores func() float64) {
+		readTime := func() (total time.Duration) {
+			for _, pid := range pids {
+				duration, readErr := process.SumTree(pid, process.ReadCPUTime)
+				total, err = total+duration, cmp.Or(err, readErr)
 			}
+			return total
 		}
-		return times
+		startTime, before := time.Now(), readTime()
+		return func() float64 {
+			duration := time.Since(startTime)
+			return float64(readTime()-before) / float64(duration)
+		}
 	}
-	startTime := time.Now()
-	before := readTimes()
+	var applierPIDs, serverPIDs []int
+	for _, daemon := range f.appliers {
+		applierPIDs = append(applierPIDs, daemon.GetPID())
+	}
+	for _, server := range f.servers {
+		serverPIDs = append(serverPIDs, server.GetPID())
+	}
+	getSubscriberCores, getApplierCores := startMeasurement(serverPIDs...), startMeasurement(applierPIDs...)
+	var relayGetters []func() float64
+	for _, relay := range f.Relays {
+		if relay.IsRunning() {
+			relayGetters = append(relayGetters, startMeasurement(relay.GetPID()))
+		}
+	}
 	if err := action(); err != nil {
 		return usage, err
 	}
-	duration := time.Since(startTime)
-	for daemon, after := range readTimes() {
-		cores := float64(after-before[daemon]) / float64(duration)
-		if slices.ContainsFunc(f.Relays, func(relay *topology.Relay) bool { return relay.Daemon == daemon }) {
-			usage.relays += cores
-			usage.busiestRelay = max(usage.busiestRelay, cores)
-		} else {
-			usage.appliers += cores
-		}
+	for _, getCores := range relayGetters {
+		cores := getCores()
+		usage.relays, usage.busiestRelay = usage.relays+cores, max(usage.busiestRelay, cores)
 	}
+	usage.appliers, usage.subscribers = getApplierCores(), getSubscriberCores()
 	return usage, err
 }
 
+// measureIdleCost divides the relays' whole CPU time among the subscriptions, so only a full fleet has a limit for it.
 func (f *fleet) measureIdleCost(ctx context.Context) error {
-	const transactionCountSQL = "SELECT sum(xact_commit + xact_rollback)::float8 FROM pg_stat_database WHERE datname = $1"
-	subscriber := f.Subscribers[0]
+	const transactionRateSQL = "SELECT avg(xact_commit + xact_rollback)::float8 FROM pg_stat_database WHERE datname LIKE 'depot%'"
 	readCount := func() (float64, error) {
-		return topology.QueryValue[float64](ctx, subscriber.Server.GetDSN("postgres"), transactionCountSQL, subscriber.DatabaseName)
+		return topology.QueryValue[float64](ctx, f.servers[0].GetDSN("postgres"), transactionRateSQL)
 	}
-	if err := f.sleepForLagDuration(ctx); err != nil { // the work of the start ends
+	if err := task.Sleep(ctx, f.IdleDuration/4); err != nil { // the work of the start ends, and backends report it within 10 s
 		return err
 	}
 	startTime := time.Now()
 	before, beforeErr := readCount()
-	usage, err := f.measureCPU(func() error { return f.sleepForLagDuration(ctx) })
+	usage, err := f.measureCPU(func() error { return task.Sleep(ctx, f.IdleDuration) })
 	after, afterErr := readCount()
-	size, sizeErr := process.ReadPrivateRSS(subscriber.Applier.GetPID())
+	size, sizeErr := process.SumTree(f.appliers[0].GetPID(), process.ReadPrivateRSS)
 	if err := errors.Join(beforeErr, err, afterErr, sizeErr); err != nil {
 		return err
 	}
-	f.report.addValue("idle applier", "% of a core", 100*usage.appliers/float64(f.ClientCount), 0)
-	f.report.addValue("idle relays, each subscription", "% of a core", 100*usage.relays/float64(f.ClientCount), 0)
-	f.report.addValue("idle subscriber", "txn/s", (after-before)/time.Since(startTime).Seconds(), 0)
-	f.report.addValue("idle applier, private RSS", "MiB", float64(size)/mebibyte, 0)
+	addShare := func(name string, cores, limit float64) {
+		f.report.addValue(name, "% of a core", 100*cores/float64(f.ClientCount), limit)
+	}
+	addShare("idle applier", usage.appliers, 0)
+	addShare("idle applier and relays", usage.appliers+usage.relays, selectLimit(f.ClientCount >= fullFleetSize, maxIdlePercent))
+	addShare("idle subscriber", usage.subscribers, 0)
+	f.report.addValue("idle subscriber, transactions", "txn/s", (after-before)/time.Since(startTime).Seconds(), maxIdleTransactionRate)
+	f.report.addValue("idle applier, private RSS", "MiB", float64(size)/mebibyte/float64(min(f.AppliersPerMachine, f.ClientCount)), 0)
 	return f.recordDuration("status --json", maxStatusSeconds, func() error {
 		_, err := f.GetStatus(ctx)
 		return err
@@ -264,6 +298,7 @@ func (f *fleet) measureLoad(ctx context.Context) error {
 		f.report.addValue("load, with two relays and with one", "txn/s", float64(f.commitCount.Load()-startCount)/time.Since(startTime).Seconds(), 0)
 		f.report.addValue("busiest relay", "cores", usage.busiestRelay, maxFleetRelayCores)
 		f.report.addValue("all appliers", "cores", usage.appliers, 0)
+		f.report.addValue("all subscribers", "cores", usage.subscribers, 0)
 		return err
 	}, f.Subscribers[:min(probedCount, f.ClientCount)]...)
 	if err != nil {
@@ -271,7 +306,9 @@ func (f *fleet) measureLoad(ctx context.Context) error {
 	}
 	f.report.GetFigure("lag, p99").Limit = maxFleetLagMilliseconds
 	f.report.addValue("relay peak RSS", "MiB", float64(max(readPeakRSS(f.Relays[0].Daemon), readPeakRSS(f.Relays[1].Daemon)))/mebibyte, maxFleetRelayMebibytes)
-	return nil
+	size, err := process.SumTree(f.appliers[0].GetPID(), process.ReadPeakRSS)
+	f.report.addValue("appliers of one machine, peak RSS", "MiB", float64(size)/mebibyte, selectLimit(f.AppliersPerMachine <= fullMachineSize, maxMachineMebibytes))
+	return err
 }
 
 func (f *fleet) killRelay(ctx context.Context) error {
@@ -286,10 +323,10 @@ func (f *fleet) killRelay(ctx context.Context) error {
 }
 
 func (f *fleet) killAppliers(ctx context.Context) error {
-	return f.recordDuration("all current after kills of a tenth of the appliers", 0, func() error {
-		for _, index := range rand.Perm(f.ClientCount)[:(f.ClientCount+9)/10] {
-			f.Subscribers[index].Applier.Kill()
-			if err := f.Subscribers[index].Applier.Start(); err != nil {
+	return f.recordDuration("all current after kills of a tenth of the machines", 0, func() error {
+		for _, index := range rand.Perm(len(f.appliers))[:(len(f.appliers)+9)/10] {
+			f.appliers[index].Kill()
+			if err := f.appliers[index].Start(); err != nil {
 				return err
 			}
 		}
@@ -308,4 +345,11 @@ func (f *fleet) compareFleet(ctx context.Context) error {
 	}
 	f.report.addValue("subscribers that equal their slices", "", float64(len(f.Subscribers)), 0)
 	return nil
+}
+
+func selectLimit(isApplicable bool, limit float64) float64 {
+	if isApplicable {
+		return limit
+	}
+	return 0
 }

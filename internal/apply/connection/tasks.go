@@ -3,9 +3,11 @@ package connection
 import (
 	"context"
 	"sync"
+
+	"pgfanout/internal/base/isolation"
 )
 
-// TaskGroup is the goroutines of one session.
+// TaskGroup is the goroutines of one session, or those that outlast an applier's sessions.
 type TaskGroup struct {
 	Ctx    context.Context // ends with the session
 	Cancel context.CancelCauseFunc
@@ -17,9 +19,17 @@ func NewTaskGroup(parent context.Context) *TaskGroup {
 	return &TaskGroup{Ctx: ctx, Cancel: cancel}
 }
 
+// StartGoroutine runs a goroutine that cannot fail.
+func (g *TaskGroup) StartGoroutine(run func()) {
+	g.Tasks.Go(func() {
+		defer isolation.ContainPanic(g.Ctx)
+		run()
+	})
+}
+
 // StartTask runs a goroutine whose error ends the session.
 func (g *TaskGroup) StartTask(task func() error) {
-	g.Tasks.Go(func() {
+	g.StartGoroutine(func() {
 		if err := task(); err != nil {
 			g.Cancel(err)
 		}

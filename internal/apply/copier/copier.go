@@ -33,6 +33,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/entry"
@@ -208,7 +209,10 @@ func (l *loader) runRound(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	go func() { _, _ = stream.Receive() }() // discards keepalives; a range reports the loss of the snapshot
+	go func() {
+		defer isolation.ContainPanic(ctx)
+		_, _ = stream.Receive() // discards keepalives; a range reports the loss of the snapshot
+	}()
 	result, unfinished, err := l.prepareTables(ctx, plan, stored)
 	if err != nil {
 		return nil, err
@@ -244,16 +248,21 @@ func (l *loader) fillTables(ctx context.Context, tables []*stagedTable, snapshot
 	indexer := newIndexer(l.workers, tables)
 	refusals := make([]error, len(tables))
 	builds.Go(func() error {
+		defer isolation.ContainPanic(ctx)
 		defer releaseSnapshot()
 		for index, table := range tables {
 			transfers.Go(func() error {
+				defer isolation.ContainPanic(ctx)
 				switch err := (&tableTransfer{loader: l, table: table, snapshotID: snapshot.ID}).transferRows(transferCtx); {
 				case isRetryable(err):
 					refusals[index] = err
 				case err != nil:
 					return table.wrapError(err)
 				default:
-					builds.Go(func() error { return table.wrapError(indexer.finishTable(buildCtx, table)) })
+					builds.Go(func() error {
+						defer isolation.ContainPanic(ctx)
+						return table.wrapError(indexer.finishTable(buildCtx, table))
+					})
 				}
 				return nil
 			})

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
@@ -113,7 +114,10 @@ func (i *indexer) finishTable(ctx context.Context, table *stagedTable) error {
 	i.unreadSize.Add(-table.getSize())
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, sql := range table.indexStatements {
-		group.Go(func() error { return i.buildIndex(groupCtx, table, sql) })
+		group.Go(func() error {
+			defer isolation.ContainPanic(ctx)
+			return i.buildIndex(groupCtx, table, sql)
+		})
 	}
 	if err := group.Wait(); err != nil || !table.needsStatistics || table.isReplacement && i.unreadSize.Load() < analysisTransferSize {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 )
@@ -76,7 +77,10 @@ func (p *Preinstaller) open(ctx context.Context, subscriber Subscriber, tables m
 	current.ctx, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	close(current.stepDone)
 	pid := sqlconn.GetBackendPID(conn.PgConn())
-	current.watcher.Go(func() { current.watchLocks(watcherConn, pid) })
+	current.watcher.Go(func() {
+		defer isolation.ContainPanic(ctx)
+		current.watchLocks(watcherConn, pid)
+	})
 	p.current = current
 	return nil
 }
@@ -107,6 +111,7 @@ func (p *Preinstaller) runStep(ctx context.Context, logger *slog.Logger, step fu
 	current := p.current
 	current.stepDone = make(chan struct{})
 	go func() {
+		defer isolation.ContainPanic(ctx)
 		defer close(current.stepDone)
 		if err := step(current); err != nil {
 			current.cancel(err)

@@ -15,6 +15,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -335,10 +336,14 @@ func (l *loader) createStagingTables(ctx context.Context, result *Result, unfini
 	for _, table := range unfinished {
 		if table.staging == nil {
 			creations.Go(func() error {
+				defer isolation.ContainPanic(ctx)
 				return table.wrapError(l.createStaging(creationCtx, table, snapshot.ID, rangeSize, result.ShouldSwap))
 			})
 		} else if !slices.Equal(table.staging.Descriptor, table.plan.Descriptor) {
-			creations.Go(func() error { return table.wrapError(l.alterStaging(creationCtx, table)) })
+			creations.Go(func() error {
+				defer isolation.ContainPanic(ctx)
+				return table.wrapError(l.alterStaging(creationCtx, table))
+			})
 		}
 	}
 	if err = creations.Wait(); err != nil {

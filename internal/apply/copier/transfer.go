@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
@@ -38,6 +39,7 @@ func (t *tableTransfer) transferRows(ctx context.Context) error {
 	var refusedScans sync.Map
 	for index, blocks := range table.staging.Ranges {
 		ranges.Go(func() error {
+			defer isolation.ContainPanic(ctx)
 			if _, isRefused := refusedScans.Load(blocks.ScanID); isRefused {
 				return nil
 			}

@@ -14,6 +14,7 @@ import (
 	"pgfanout/internal/apply/sessionerror"
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -187,7 +188,10 @@ func (w *previewWriter) openTransaction(ctx context.Context) (err error) {
 	}
 	w.parts.beginWrites(writer)
 	writer.Conn.Queue("SET LOCAL lock_timeout = '500ms'")
-	w.watcher.Go(func() { w.abandon(w.waitUntilBlocking(ctx)) })
+	w.watcher.Go(func() {
+		defer isolation.ContainPanic(ctx)
+		w.abandon(w.waitUntilBlocking(ctx))
+	})
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
@@ -207,6 +208,7 @@ func SendPrimaryRequest(ctx context.Context, cfg *config.Config, clients *protoc
 	var group sync.WaitGroup
 	for index := range cfg.Relays {
 		group.Go(func() {
+			defer isolation.ContainPanic(ctx)
 			client, err := clients.GetClient(cfg, &cfg.Relays[index])
 			if errs[index] = err; err == nil {
 				responses[index], errs[index] = requestPrimary(ctx, client, request)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/protocol/credential"
@@ -59,6 +60,7 @@ func startAnnouncer(ctx context.Context, cfg *config.Config, subscriptionName st
 		}
 	}
 	group.Go(func() {
+		defer isolation.ContainPanic(ctx)
 		for ctx.Err() == nil {
 			if current, err := cfg.Reload(); err == nil { // relays come and go
 				cfg = current
@@ -93,6 +95,7 @@ func (a *announcer) startRequests(ctx context.Context, cfg *config.Config, group
 		if relay, request := a.relays[configured.Address], a.request; !relay.isPending {
 			relay.isPending = true
 			group.Go(func() {
+				defer isolation.ContainPanic(ctx)
 				response, err := relay.sendRequest(ctx, cfg, configured, request)
 				a.recordResult(relay, response, err)
 			})

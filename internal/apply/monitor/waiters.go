@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/status"
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/protocol"
 )
 
@@ -18,6 +19,7 @@ func (f *metadataPoller) serveWaiters(duration time.Duration) error {
 	ctx, cancel := context.WithCancel(f.Ctx)
 	defer cancel()
 	go func() {
+		defer isolation.ContainPanic(ctx)
 		_ = f.relay.Status.Idle.Sleep(ctx, duration)
 		cancel()
 	}()

@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/pg"
 )
 
@@ -86,6 +87,7 @@ func New(ctx context.Context, source *pgconn.PgConn, errorHooks ...func(*pgconn.
 	conn := &Conn{OnProgress: func() {}, socket: source.Conn(), errorHooks: errorHooks, statements: map[string]*preparedStatement{}, acknowledgments: make(chan struct{}, 4)}
 	context.AfterFunc(ctx, func() { _ = conn.socket.Close() })
 	go func() {
+		defer isolation.ContainPanic(ctx)
 		conn.err = conn.receive(ctx, pgproto3.NewFrontend(conn.socket, nil))
 		conn.runErrorHooks(conn.err)
 		close(conn.acknowledgments)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"pgfanout/internal/base/isolation"
 )
 
 // redialInterval is the interval at which Dial starts another attempt.
@@ -35,7 +37,7 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 		}()
 		select {
 		case result := <-results:
-			return result.conn, result.err
+			return isolation.AdoptSocket(ctx, result.conn, result.err)
 		case <-time.After(redialInterval):
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/pg"
 )
 
@@ -56,6 +57,7 @@ func ConnectPrimary(ctx context.Context, hosts []*pgx.ConnConfig, epochExpressio
 	var goroutines sync.WaitGroup
 	for index, host := range hosts {
 		goroutines.Go(func() {
+			defer isolation.ContainPanic(ctx)
 			conns[index], problems[index] = connectIfPrimary(ctx, host, epochExpression)
 			if problems[index] == nil {
 				time.AfterFunc(otherHostsTimeout, cancel)

@@ -1,9 +1,10 @@
 // Package supervisor keeps a changing set of child processes running. It restarts a process that
-// exits, with exponential backoff, and stops processes with SIGTERM.
+// exits, with exponential backoff, and stops processes with SIGTERM. It can also run them as goroutines of its own process.
 package supervisor
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/task"
 )
 
@@ -20,8 +22,8 @@ const (
 	maximumBackoff = 10 * time.Second
 	// stableDuration is the run time after which a process restarts with minimumBackoff.
 	stableDuration = 5 * time.Second
-	// stopTimeout is the time between SIGTERM and SIGKILL.
-	stopTimeout = 20 * time.Second
+	// StopTimeout is the time between SIGTERM and SIGKILL.
+	StopTimeout = 20 * time.Second
 )
 
 // Process describes a child process.
@@ -39,6 +41,9 @@ type Supervisor struct {
 	Logger     *slog.Logger
 	// FinalExitCodes lists the exit codes after which a process is not restarted.
 	FinalExitCodes []int
+	// RunShared, unless nil, replaces the child process. After it has returned isolation.ErrAbandoned,
+	// which leaks memory, the Process runs as a child for as long as its Revision stays the same.
+	RunShared func(context.Context, Process) (exitCode int, err error)
 
 	children map[string]*child
 }
@@ -80,13 +85,18 @@ func (s *Supervisor) SetProcesses(processes []Process) {
 }
 
 func (s *Supervisor) superviseProcess(ctx context.Context, process Process) {
-	// The kernel sends the parent-death signal when the starting thread exits, not the process.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	logger := s.Logger.With("process", process.Name)
+	runChild := func(ctx context.Context, process Process) (int, error) { return s.runProcess(ctx, process, logger) }
+	run := s.RunShared
+	if run == nil {
+		run = runChild
+	}
 	for backoff := minimumBackoff; ; backoff = min(2*backoff, maximumBackoff) {
 		startTime := time.Now()
-		exitCode, err := s.runProcess(ctx, process, logger)
+		exitCode, err := run(ctx, process)
+		if errors.Is(err, isolation.ErrAbandoned) {
+			run = runChild
+		}
 		if ctx.Err() != nil {
 			logger.Info("process stopped", "exit_code", exitCode)
 			return
@@ -107,12 +117,15 @@ func (s *Supervisor) superviseProcess(ctx context.Context, process Process) {
 
 // runProcess returns the exit code -1 if the process did not start or was ended by a signal.
 func (s *Supervisor) runProcess(ctx context.Context, process Process, logger *slog.Logger) (exitCode int, err error) {
+	// The kernel sends the parent-death signal when the starting thread exits, not the process.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	command := exec.CommandContext(ctx, s.Executable, process.Arguments...)
 	command.Stdout = s.Output
 	command.Stderr = s.Output
 	command.SysProcAttr = newProcessAttributes()
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
-	command.WaitDelay = stopTimeout
+	command.WaitDelay = StopTimeout
 	if err := command.Start(); err != nil {
 		return -1, err
 	}
