@@ -20,6 +20,8 @@ const (
 	totalRowSize = 16 << 20
 	// maxSeekCount limits the readers that parse the definitions of a segment at once.
 	maxSeekCount = 4
+	// maxSmallBlockSize is the size from which one of many readers needs a memory reservation for a block.
+	maxSmallBlockSize = defaultBlockSize + defaultBlockSize/4
 )
 
 // readerMemory divides memory among the open readers of a log.
@@ -39,7 +41,7 @@ func (m *readerMemory) GetReaderShare(budget int) int {
 // getMinLargeSize returns the size from which a block is read under a memory reservation.
 func (m *readerMemory) getMinLargeSize() int {
 	if m.HasManyReaders() {
-		return defaultBlockSize + defaultBlockSize/4
+		return maxSmallBlockSize
 	}
 	return largerow.MinSize
 }

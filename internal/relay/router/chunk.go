@@ -44,6 +44,11 @@ type groupKey struct {
 	kind  entry.MessageKind
 }
 
+// getGroupKey requires a row whose body has a table ID.
+func getGroupKey(message entry.Message) groupKey {
+	return groupKey{table: schema.TableID(binary.LittleEndian.Uint64(message.GetBody())), kind: message.GetKind()}
+}
+
 // rowGroup lists the rows of one descriptor and action.
 type rowGroup struct {
 	groupKey
@@ -106,16 +111,9 @@ func (c *chunk) getColumnIndex(group *rowGroup, column int) *columnIndex {
 	index := &columnIndex{hashedEntries: make([]uint64, 0, len(group.offsets))}
 	for position, offset := range group.offsets {
 		message, _, _ := entry.CutMessage(c.messages[offset:]) // readMessages has cut it before
-		row, err := entry.ParseRow(message)
-		if err != nil {
-			index.undecided = append(index.undecided, group.entries[position]) // the filter reports the error
-			continue
-		}
-		if group.kind == entry.MessageDelete || len(row.Old) > 0 {
-			index.addTuple(row.Old, column, group.entries[position])
-		}
-		if group.kind != entry.MessageDelete {
-			index.addTuple(row.New, column, group.entries[position])
+		owner := group.entries[position]
+		if !visitColumn(message, column, func(data []byte) { index.hashedEntries = append(index.hashedEntries, hashKey(data)|uint64(owner)) }) {
+			index.undecided = append(index.undecided, owner)
 		}
 	}
 	slices.Sort(index.hashedEntries)
@@ -126,16 +124,23 @@ func (c *chunk) getColumnIndex(group *rowGroup, column int) *columnIndex {
 	return index
 }
 
-func (i *columnIndex) addTuple(tuple entry.Tuple, column int, owner entryIndex) {
-	value, rest, err := tuple.CutValue()
-	for ; column > 0 && err == nil; column-- {
-		value, rest, err = rest.CutValue()
+// visitColumn visits the data of a column in the old and new tuples of a row. isDecided is false if a tuple has no data
+// there, or if the row is malformed, which the filter reports.
+func visitColumn(message entry.Message, column int, visit func(data []byte)) (isDecided bool) {
+	visitTuple := func(tuple entry.Tuple) bool {
+		value, rest, err := tuple.CutValue()
+		for remaining := column; remaining > 0 && err == nil; remaining-- {
+			value, rest, err = rest.CutValue()
+		}
+		if err != nil || value.IsNull() || value.IsUnchanged() {
+			return false
+		}
+		visit(value.GetData())
+		return true
 	}
-	if err != nil || value.IsNull() || value.IsUnchanged() {
-		i.undecided = append(i.undecided, owner)
-	} else {
-		i.hashedEntries = append(i.hashedEntries, hashKey(value.GetData())|uint64(owner))
-	}
+	row, err := entry.ParseRow(message)
+	isDelete := message.GetKind() == entry.MessageDelete
+	return err == nil && (!isDelete && len(row.Old) == 0 || visitTuple(row.Old)) && (isDelete || visitTuple(row.New))
 }
 
 // chunkBuilder parses messages into the next chunk, whose messages may end inside an entry.
@@ -201,8 +206,7 @@ func (b *chunkBuilder) finishEntry() {
 }
 
 func (b *chunkBuilder) addRow(offset int32, owner entryIndex) {
-	message := entry.Message(b.messages[offset:])
-	key := groupKey{table: schema.TableID(binary.LittleEndian.Uint64(message.GetBody())), kind: message.GetKind()}
+	key := getGroupKey(b.messages[offset:])
 	group := b.groupsByKey[key]
 	if group == nil {
 		group = &rowGroup{groupKey: key}

@@ -10,24 +10,17 @@ import (
 	"pgfanout/internal/publication"
 )
 
-// maxInterestCount limits the interests that a Follower remembers beyond the routes of its filter.
-const maxInterestCount = 512
-
 // Follower selects the entries of a feed for one filter. It is not safe for concurrent use.
 type Follower struct {
 	router *Router
 	feed   *feed
-	filter *publication.Filter
-
-	// interests outlasts the routes, of which a filter keeps few if there are many streams.
-	interests       map[groupKey]publication.Interest
-	interestVersion int
-	selected        []entryIndex // scratch space
+	interestCache
+	selected []entryIndex // scratch space
 }
 
 // NewFollower starts the feed of log unless it is running. The caller must close the result.
 func (r *Router) NewFollower(log *changelog.Log, filter *publication.Filter) *Follower {
-	return &Follower{router: r, feed: r.acquireFeed(log), filter: filter, interests: map[groupKey]publication.Interest{}}
+	return &Follower{router: r, feed: r.acquireFeed(log), interestCache: newInterestCache(filter)}
 }
 
 // Close stops the feed if no other Follower uses it.
@@ -73,7 +66,7 @@ func (f *Follower) processChunk(c *chunk, start entryIndex, process func([]byte)
 			if err := process(c.getEntry(index)); err != nil {
 				return err
 			}
-			if isOutdated = f.filter.GetInterestVersion() != f.interestVersion; isOutdated {
+			if isOutdated = f.isOutdated(); isOutdated {
 				start = index + 1
 				break
 			}
@@ -84,19 +77,10 @@ func (f *Follower) processChunk(c *chunk, start entryIndex, process func([]byte)
 
 // selectEntries returns ascending indexes from start on, which are valid until the next call.
 func (f *Follower) selectEntries(c *chunk, start entryIndex) []entryIndex {
-	if version := f.filter.GetInterestVersion(); version != f.interestVersion {
-		f.interestVersion = version
-		clear(f.interests)
-	}
+	f.dropOutdated()
 	selected := append(f.selected[:0], c.unrouted...)
 	for _, group := range c.groups {
-		interest, isKnown := f.interests[group.groupKey]
-		if !isKnown {
-			if interest, isKnown = f.filter.GetInterest(group.table, group.kind); isKnown && len(f.interests) < maxInterestCount {
-				f.interests[group.groupKey] = interest
-			}
-		}
-		selected = c.appendEntries(selected, group, interest)
+		selected = c.appendEntries(selected, group, f.getInterest(group.groupKey))
 	}
 	slices.Sort(selected)
 	f.selected = slices.Compact(selected)

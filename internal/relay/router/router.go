@@ -9,6 +9,8 @@
 //
 // Chunks need not be contiguous: the feed skips an entry that is large or unreadable, and evicts old chunks. A stream
 // reads whatever the chunks lack with a reader of its own, which also reports the errors and reserves the memory.
+//
+// A stream that is behind the feed has its own Scanner (scanner.go), which omits the same entries from the blocks in the files.
 package router
 
 import (

@@ -44,8 +44,8 @@ func (b *routedBatch) flush() error {
 	return b.next(messages)
 }
 
-// logFollower passes the log to a filter without end. While the log has many readers, it takes the entries
-// from the router whenever that has them.
+// logFollower passes the log to a filter without end. It scans a backlog in parallel. While the log has many readers, it takes
+// the entries from the router whenever that has them.
 type logFollower struct {
 	router *router.Router // may be nil
 	log    logSource
@@ -58,6 +58,7 @@ type logFollower struct {
 
 func (f *logFollower) followLog(ctx context.Context) error {
 	var follower *router.Follower
+	scanner := router.NewScanner(f.filter)
 	for {
 		messages, err := f.source.read(ctx, NoLimit)
 		if messages == nil {
@@ -69,7 +70,13 @@ func (f *logFollower) followLog(ctx context.Context) error {
 		if err := f.guard.checkPosition(ctx, f.filter, f.source.position); err != nil {
 			return err
 		}
-		if f.router == nil || !f.log.HasManyReaders() {
+		if f.router == nil {
+			continue
+		}
+		if err := f.scanBacklog(ctx, scanner); err != nil {
+			return err
+		}
+		if !f.log.HasManyReaders() {
 			continue
 		}
 		if follower == nil {
@@ -84,18 +91,48 @@ func (f *logFollower) followLog(ctx context.Context) error {
 	}
 }
 
+// scanBacklog returns with the cursor at the first block that the scanner leaves to it.
+func (f *logFollower) scanBacklog(ctx context.Context, scanner *router.Scanner) error {
+	if len(f.source.unread) > 0 {
+		return nil
+	}
+	if err := f.source.releaseBuffer(); err != nil {
+		return err
+	}
+	f.output.isActive = true
+	err := scanner.ReadBlocks(ctx, f.source.Reader, func(messages []byte) error {
+		for f.source.unread = messages; len(f.source.unread) > 0; {
+			messages, err := f.source.read(ctx, NoLimit)
+			if err == nil {
+				err = f.input(messages)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func() error { return f.flushOutput(ctx, f.source.position) })
+	f.output.isActive = false
+	if err != nil {
+		return errors.Join(err, f.output.flush()) // the entries before the error
+	}
+	return nil
+}
+
+func (f *logFollower) flushOutput(ctx context.Context, position pg.LSN) error {
+	if err := f.output.flush(); err != nil {
+		return err
+	}
+	return f.guard.checkPosition(ctx, f.filter, position)
+}
+
 // readRouted returns when the router lacks the next entry, with the cursor at that entry.
 func (f *logFollower) readRouted(ctx context.Context, follower *router.Follower) error {
 	if err := f.source.releaseBuffer(); err != nil {
 		return err
 	}
 	f.output.isActive = true
-	flushOutput := func(position pg.LSN) error {
-		if err := f.output.flush(); err != nil {
-			return err
-		}
-		return f.guard.checkPosition(ctx, f.filter, position)
-	}
+	flushOutput := func(position pg.LSN) error { return f.flushOutput(ctx, position) }
 	position, hasRead, err := follower.ReadEntries(ctx, f.source.position, f.input, flushOutput)
 	f.output.isActive = false
 	if err != nil {
