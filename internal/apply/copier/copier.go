@@ -275,7 +275,10 @@ func (l *loader) fillTables(ctx context.Context, tables []*stagedTable, snapshot
 	})
 	wakeCtx, stopWaking := context.WithCancel(ctx)
 	var waker errgroup.Group
-	waker.Go(func() error { return wakeWALWriter(wakeCtx, ctx, l.Conn) })
+	waker.Go(func() error {
+		defer isolation.ContainPanic(ctx)
+		return wakeWALWriter(wakeCtx, ctx, l.Conn)
+	})
 	err := builds.Wait()
 	stopWaking()
 	err = cmp.Or(err, waker.Wait())

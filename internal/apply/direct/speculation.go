@@ -14,6 +14,7 @@ import (
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/status"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
@@ -77,6 +78,7 @@ func (s *Speculator) FollowPreviews() {
 			triedXIDs = slices.DeleteFunc(triedXIDs, func(xid pg.XID) bool { return !slices.Contains(xids, xid) })
 			for _, xid := range xids {
 				if !slices.Contains(triedXIDs, xid) && running.TryGo(func() error {
+					defer isolation.ContainPanic(s.Connector.Ctx)
 					s.Logger.Debug("stopped writing a transaction ahead of its commit", "xid", xid, "reason", s.runSpeculation(xid))
 					return nil
 				}) {
