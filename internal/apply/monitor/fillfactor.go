@@ -14,6 +14,10 @@ import (
 const (
 	// minSampleUpdateCount is the least number of updates from which a table is judged.
 	minSampleUpdateCount = 10_000
+	// growthSampleSize is the number of inserts and updates from which a growing table is judged.
+	growthSampleSize = 200_000
+	// minGrowthFillfactor is the share of inserts, in percent, from which a table grows.
+	minGrowthFillfactor = 20
 	// fillfactorRestoreDelay is the time for which pruning must have been possible before the fillfactors are restored.
 	fillfactorRestoreDelay = time.Minute
 )
@@ -24,6 +28,9 @@ const (
 // every version of the row. With a low fillfactor the row moves to a page that has room for many more versions. That
 // can multiply the size of the live rows, so it is done only to a table whose updates have already doubled it
 // (journal/decisions/hot-rows-without-pruning.md).
+//
+// Beside many prepared transactions, such an update is expensive for any row. A growing table whose new rows are updated
+// then gets the share of its inserts as its fillfactor. That takes little space, because each update needs a new version anyway.
 type FillfactorAdjuster struct {
 	ID          store.ID
 	logger      *slog.Logger
@@ -33,17 +40,63 @@ type FillfactorAdjuster struct {
 
 // updateSample is a table's statistics at the start of an interval with blocked pruning.
 type updateSample struct {
-	start         store.UpdateCounts
-	isIneffective bool // most updates left their page despite the low fillfactor, as those of an indexed column do
+	// growthStart is that of chooseGrowthFillfactor, whose intervals are longer.
+	start, growthStart store.UpdateCounts
+	isIneffective      bool // most updates left their page despite the low fillfactor, as those of an indexed column do
 }
+
+// chooseFillfactor returns the table's next UpdateCounts.LoweredFillfactor.
+func (s *updateSample) chooseFillfactor(current store.UpdateCounts, hasManyPrepared bool) int {
+	if current.LoweredFillfactor > store.LowFillfactor {
+		s.start = current
+	} else if s.shouldBeLowered(current) {
+		return store.LowFillfactor
+	} else if current.LoweredFillfactor != 0 {
+		s.growthStart = current
+		return 0
+	}
+	return s.chooseGrowthFillfactor(current, hasManyPrepared)
+}
+
+// countChanges returns the changes between two readings. movedCount is that of the updates that are not HOT.
+func countChanges(start, end store.UpdateCounts) (insertCount, updateCount, movedCount int64) {
+	updateCount = end.UpdateCount - start.UpdateCount
+	return end.InsertCount - start.InsertCount, updateCount, updateCount - (end.HOTUpdateCount - start.HOTUpdateCount)
+}
+
+// chooseGrowthFillfactor judges the interval that ends at current, if that has enough changes, and starts the next one.
+func (s *updateSample) chooseGrowthFillfactor(current store.UpdateCounts, hasManyPrepared bool) int {
+	insertCount, updateCount, movedCount := countChanges(s.growthStart, current)
+	if insertCount < 0 || updateCount < 0 { // the statistics were reset
+		s.growthStart = current
+		return current.LoweredFillfactor
+	}
+	if insertCount+updateCount < growthSampleSize {
+		return current.LoweredFillfactor
+	}
+	s.growthStart = current
+	insertShare := int(100 * insertCount / (insertCount + updateCount))
+	areMostMoved := movedCount > updateCount/2
+	s.isIneffective = s.isIneffective || areMostMoved && current.LoweredFillfactor != 0
+	switch {
+	case s.isIneffective || insertShare < minGrowthFillfactor:
+	case current.LoweredFillfactor != 0 && insertShare <= current.LoweredFillfactor*3/2:
+		return current.LoweredFillfactor
+	case current.LoweredFillfactor == 0 && hasManyPrepared && insertShare*3/2 <= current.Fillfactor && areMostMoved && canBeHOT(updateCount, movedCount):
+		return insertShare
+	}
+	return 0
+}
+
+// canBeHOT is false for updates of an indexed column.
+func canBeHOT(updateCount, movedCount int64) bool { return movedCount < updateCount-updateCount/50 }
 
 // shouldBeLowered judges the interval that ends at current, if that has enough updates, and starts the next one.
 func (s *updateSample) shouldBeLowered(current store.UpdateCounts) bool {
-	updateCount := current.UpdateCount - s.start.UpdateCount
-	movedCount := updateCount - (current.HOTUpdateCount - s.start.HOTUpdateCount)
-	insertCount := current.InsertCount - s.start.InsertCount
+	insertCount, updateCount, movedCount := countChanges(s.start, current)
+	isLowered := current.LoweredFillfactor != 0
 	sampleSize := max(minSampleUpdateCount, current.RowCount)
-	if current.IsLowered {
+	if isLowered {
 		sampleSize *= 4 // each row must first move once
 	}
 	isGrowing := insertCount >= max(minSampleUpdateCount, updateCount)/4 // each inserted row takes ten times its space
@@ -54,13 +107,13 @@ func (s *updateSample) shouldBeLowered(current store.UpdateCounts) bool {
 	case s.isIneffective, isGrowing:
 		return false
 	case updateCount < sampleSize:
-		return current.IsLowered
-	case current.IsLowered:
+		return isLowered
+	case isLowered:
 		s.isIneffective = movedCount > updateCount/2
 		return !s.isIneffective
 	}
 	// A succession of short prepared transactions also counts as blocked pruning, but leaves few versions.
-	return current.DeadRowCount >= current.RowCount && movedCount > updateCount/20 && movedCount < updateCount-updateCount/50
+	return current.DeadRowCount >= current.RowCount && movedCount > updateCount/20 && canBeHOT(updateCount, movedCount)
 }
 
 func NewFillfactorAdjuster(id store.ID, logger *slog.Logger) *FillfactorAdjuster {
@@ -74,7 +127,7 @@ func (a *FillfactorAdjuster) cancelRestoreDelay() {
 	}
 }
 
-func (a *FillfactorAdjuster) adjustTables(ctx context.Context, conn *pgx.Conn, isPruningBlocked bool, now time.Time) error {
+func (a *FillfactorAdjuster) adjustTables(ctx context.Context, conn *pgx.Conn, isPruningBlocked, hasManyPrepared bool, now time.Time) error {
 	if !isPruningBlocked {
 		clear(a.samples)
 		if a.restoreTime.IsZero() || now.Before(a.restoreTime) {
@@ -90,12 +143,12 @@ func (a *FillfactorAdjuster) adjustTables(ctx context.Context, conn *pgx.Conn, i
 	tables, err := a.ID.ListUpdateCounts(ctx, conn)
 	for _, counts := range tables {
 		if a.samples[counts.OID] == nil {
-			a.samples[counts.OID] = &updateSample{start: counts}
+			a.samples[counts.OID] = &updateSample{start: counts, growthStart: counts}
 		}
-		switch shouldLower := a.samples[counts.OID].shouldBeLowered(counts); {
-		case err != nil || shouldLower == counts.IsLowered:
-		case shouldLower:
-			err = a.logStatements(a.ID.LowerFillfactor(ctx, conn, counts.OID))
+		switch fillfactor := a.samples[counts.OID].chooseFillfactor(counts, hasManyPrepared); {
+		case err != nil || fillfactor == counts.LoweredFillfactor:
+		case fillfactor != 0:
+			err = a.logStatements(a.ID.LowerFillfactor(ctx, conn, counts.OID, fillfactor))
 		default:
 			err = a.logStatements(a.ID.RestoreFillfactors(ctx, conn, counts.OID))
 		}
@@ -105,7 +158,7 @@ func (a *FillfactorAdjuster) adjustTables(ctx context.Context, conn *pgx.Conn, i
 
 func (a *FillfactorAdjuster) logStatements(statements []string, err error) error {
 	for _, statement := range statements {
-		a.logger.Info("changed a fillfactor, which is low only while hot rows cannot be pruned", "statement", statement)
+		a.logger.Info("changed a fillfactor, which is low only while row versions cannot be pruned", "statement", statement)
 	}
 	return err
 }

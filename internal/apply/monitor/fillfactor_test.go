@@ -1,11 +1,13 @@
 package monitor
 
 import (
+	"cmp"
 	"log/slog"
 	"testing"
 	"time"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
@@ -14,7 +16,7 @@ import (
 func TestFillfactorIsRestoredIfUpdatesStillLeaveTheirPages(t *testing.T) {
 	for hotUpdateCount, expected := range map[int64]bool{10_000: false, 30_000: true} {
 		var sample updateSample
-		if actual := sample.shouldBeLowered(store.UpdateCounts{UpdateCount: 40_000, HOTUpdateCount: hotUpdateCount, IsLowered: true}); actual != expected {
+		if actual := sample.shouldBeLowered(store.UpdateCounts{UpdateCount: 40_000, HOTUpdateCount: hotUpdateCount, LoweredFillfactor: store.LowFillfactor}); actual != expected {
 			t.Errorf("%d HOT updates: expected %t, actual %t", hotUpdateCount, expected, actual)
 		}
 		if actual := sample.shouldBeLowered(store.UpdateCounts{UpdateCount: 80_000, HOTUpdateCount: 2 * hotUpdateCount}); actual != expected {
@@ -30,11 +32,36 @@ func TestFillfactorIsLowOnlyIfDeadVersionsOutweighRows(t *testing.T) {
 	}{
 		"versions accumulate":     {store.UpdateCounts{RowCount: 20_000, DeadRowCount: 20_000, UpdateCount: 20_000, HOTUpdateCount: 15_000}, true},
 		"versions are pruned":     {store.UpdateCounts{RowCount: 20_000, DeadRowCount: 5000, UpdateCount: 20_000, HOTUpdateCount: 15_000}, false},
-		"a few rows are inserted": {store.UpdateCounts{RowCount: 20_000, InsertCount: 10, IsLowered: true}, true},
-		"a bulk load starts":      {store.UpdateCounts{RowCount: 20_000, InsertCount: 5000, IsLowered: true}, false},
+		"a few rows are inserted": {store.UpdateCounts{RowCount: 20_000, InsertCount: 10, LoweredFillfactor: store.LowFillfactor}, true},
+		"a bulk load starts":      {store.UpdateCounts{RowCount: 20_000, InsertCount: 5000, LoweredFillfactor: store.LowFillfactor}, false},
 	} {
 		if actual := new(updateSample).shouldBeLowered(c.counts); actual != c.expected {
 			t.Errorf("%s: expected %t, actual %t", name, c.expected, actual)
+		}
+	}
+}
+
+func TestFillfactorOfGrowingTableIsItsShareOfInserts(t *testing.T) {
+	for name, c := range map[string]struct {
+		insertCount, hotUpdateCount int64
+		lowered, expected           int
+		hasFewPrepared              bool
+	}{
+		"new rows are updated":         {insertCount: 80_000, hotUpdateCount: 30_000, expected: 40},
+		"few transactions":             {insertCount: 80_000, hotUpdateCount: 30_000, hasFewPrepared: true},
+		"an indexed column changes":    {insertCount: 80_000},
+		"most updates are already HOT": {insertCount: 80_000, hotUpdateCount: 90_000},
+		"few updates":                  {insertCount: 150_000, hotUpdateCount: 10_000},
+		"the fillfactor is effective":  {insertCount: 90_000, hotUpdateCount: 100_000, lowered: 40, expected: 40},
+		"old rows are updated":         {insertCount: 80_000, hotUpdateCount: 30_000, lowered: 40},
+		"a bulk load starts":           {insertCount: 190_000, hotUpdateCount: 10_000, lowered: 40},
+	} {
+		counts := store.UpdateCounts{
+			RowCount: 1_000_000, InsertCount: c.insertCount, UpdateCount: growthSampleSize - c.insertCount, HOTUpdateCount: c.hotUpdateCount,
+			Fillfactor: cmp.Or(c.lowered, 100), LoweredFillfactor: c.lowered,
+		}
+		if actual := new(updateSample).chooseFillfactor(counts, !c.hasFewPrepared); actual != c.expected {
+			t.Errorf("%s: expected %d, actual %d", name, c.expected, actual)
 		}
 	}
 }
@@ -56,7 +83,7 @@ func TestFillfactorOfHotTablesIsLowWhilePruningIsBlocked(t *testing.T) {
 	adjuster := NewFillfactorAdjuster(subscriberStore.ID, slog.New(slog.DiscardHandler))
 	requireOptions := func(isPruningBlocked bool, delay time.Duration, expected string) {
 		t.Helper()
-		topology.RequireNoError(t, adjuster.adjustTables(t.Context(), conn, isPruningBlocked, time.Now().Add(delay)))
+		topology.RequireNoError(t, adjuster.adjustTables(t.Context(), conn, isPruningBlocked, true, time.Now().Add(delay)))
 		actual := pgserver.MustQueryValue[string](t, conn,
 			"SELECT string_agg(relname || reloptions::text, ' ' ORDER BY relname) FROM pg_class WHERE relnamespace = 'public'::regnamespace")
 		if actual != expected {
@@ -75,6 +102,8 @@ func TestFillfactorOfHotTablesIsLowWhilePruningIsBlocked(t *testing.T) {
 		t.Error("expected that only the table with its own fillfactor is swappable")
 	}
 	pgserver.MustExec(t, conn, "ALTER TABLE edited SET (fillfactor = 20)")
-	requireOptions(false, 0, "edited{fillfactor=20} plain{fillfactor=10} tuned %s{fillfactor=10}")
+	_, err = subscriberStore.ID.LowerFillfactor(t.Context(), conn, pgserver.MustQueryValue[pg.OID](t, conn, "SELECT 'indexed'::regclass::oid"), 40)
+	topology.RequireNoError(t, err)
+	requireOptions(false, 0, "edited{fillfactor=20} indexed{fillfactor=40} plain{fillfactor=10} tuned %s{fillfactor=10}")
 	requireOptions(false, fillfactorRestoreDelay, "edited{fillfactor=20} tuned %s{fillfactor=80}")
 }

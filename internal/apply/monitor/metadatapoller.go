@@ -125,7 +125,7 @@ func (f *metadataPoller) adjustFillfactors(isCopying bool) error {
 		f.fillfactors.cancelRestoreDelay() // the copied rows would take ten times their space
 	}
 	mayLower := !isCopying && f.Activity.IsPruningBlocked.Load() && f.Subscription.GetSchemaChanges() != config.SchemaChangesNone
-	if err := f.fillfactors.adjustTables(ctx, f.Conn, mayLower, time.Now()); !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+	if err := f.fillfactors.adjustTables(ctx, f.Conn, mayLower, f.Activity.Hints.NeedsBits.Load(), time.Now()); !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		return err
 	}
 	return nil // a VACUUM holds the lock
