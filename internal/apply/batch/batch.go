@@ -65,6 +65,7 @@ func (b *batcher) openBatch(capacity int) {
 		completedIndex = scheduler.GetCompletedIndex()
 		b.fullSize = max(scheduler.GetBatchSize(), min(b.getPlanSize()/planSizePerBatchByte, maxRaisedBatchSize))
 		scheduler.LimitWorkers(b.getMaxWorkerCount())
+		scheduler.SetFastFlush(b.executor.connector.Activity.HasFastFlush.Load())
 	})
 	b.planner.Forget(completedIndex)
 	b.planner.UniqueOrder = b.replays.getUniqueOrder(time.Now())

@@ -22,6 +22,7 @@ type Activity struct {
 	ResponseCount    atomic.Int64 // of the server's responses to those, and of the parts of a long write
 	PlanSize         atomic.Int64 // see target.Writer
 	IsPruningBlocked atomic.Bool  // see target.Writer
+	HasFastFlush     atomic.Bool  // see schedule.Scheduler.SetFastFlush
 	HasRestorer      atomic.Bool  // whether an objectRestorer runs
 	Waiters          task.Demand  // the callers of pgfanout.wait_for_lsn
 	Hints            hint.Tracker

@@ -94,6 +94,7 @@ type Monitor struct {
 	nextCheckpointRecord time.Time
 	nextSavedRowCount    time.Time
 	recordedLSN          pg.LSN // the applied position at the last recordCheckpoint
+	flushTimer           flushTimer
 	// These skip the queries of the same name while nothing changes.
 	tableCursor, checkpointCursor, savedRowCursor, fileCursor idle.Cursor
 	silence                                                   connection.SilenceCounter
@@ -215,7 +216,7 @@ func (m *Monitor) confirmProgress(ctx context.Context, hasProbed bool) (err erro
 	}
 	mark, isConfirmed := m.StatusTracker.GetApplied()
 	if !isConfirmed {
-		err = store.Flush(ctx, m.conn)
+		err = m.flushCommits(ctx)
 	} else if !hasProbed {
 		_, err = store.ReadSnapshot(ctx, m.conn)
 	}

@@ -58,6 +58,7 @@ func (e *modelExecutor) submitTransaction(t *modelTransaction) error {
 		batch.Verdicts = append(batch.Verdicts, schedule.Verdict{PrepareLSN: verdict.PrepareLSN, IsCommit: verdict.IsCommit})
 	}
 	e.submittedSequence++
+	e.scheduler.SetFastFlush((e.submittedSequence/16+int64(e.limits.MaxWorkerCount))%2 == 0)
 	e.scheduler.SubmitBatch(batch, e.now)
 	e.endSession(e.performActions())
 	return e.waitUntil(func() bool {

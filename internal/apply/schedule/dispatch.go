@@ -46,7 +46,7 @@ func (s *Scheduler) assignBatch(batch *queuedBatch) bool {
 		s.workers.requestConnections(s.workers.ordered, int(w.id)+min(2*int(w.id)+1, len(s.batches)-s.sentCount))
 		return false
 	}
-	if len(batch.prepares) >= s.limits.MinGroupSize && s.workers.requestConnections(s.workers.ahead, len(batch.prepares)) {
+	if !s.shouldPrepareEarly() && len(batch.prepares) >= s.limits.MinGroupSize && s.workers.requestConnections(s.workers.ahead, len(batch.prepares)) {
 		return false
 	}
 	flushWorker := s.chooseFlushWorker(batch, w)

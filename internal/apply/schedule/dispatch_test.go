@@ -59,9 +59,27 @@ func TestIndependentPreparesRunInGroups(t *testing.T) {
 	}
 }
 
+func TestIndependentPreparesRunOnFewWorkersIfFlushesAreFast(t *testing.T) {
+	scheduler := newTestScheduler(WorkerOpen)
+	scheduler.SetFastFlush(true)
+	submitVerdicts(scheduler, false)
+	counts := countSteps(scheduler)
+	const expectedCount = MaxBatchCount/minEarlyWorkerCount - 1
+	if prepares := counts[PrepareTransaction]; len(counts[LockGroup]) > 0 || min(prepares[flushWorkerID+1], prepares[flushWorkerID+2]) < expectedCount {
+		t.Fatalf("expected no group, and %d PREPAREs on each of 2 workers, actual %v and %v", expectedCount, counts[LockGroup], prepares)
+	}
+}
+
 func TestChainedBacklogUsesAtMostTwoWorkers(t *testing.T) {
+	for _, isFast := range []bool{false, true} {
+		requireChainedBacklogUsesTwoWorkers(t, isFast)
+	}
+}
+
+func requireChainedBacklogUsesTwoWorkers(t *testing.T, hasFastFlush bool) {
 	for state, expected := range map[WorkerState][]WorkerID{WorkerOpen: {0, flushWorkerID}, WorkerRefused: {0}} {
 		scheduler := newTestScheduler(state)
+		scheduler.SetFastFlush(hasFastFlush)
 		submitVerdicts(scheduler, true)
 		counts := countSteps(scheduler)
 		for _, kind := range []StepKind{Begin, EndPrepared} {

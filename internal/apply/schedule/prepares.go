@@ -12,6 +12,8 @@ const (
 	// firstFollowerIndex is an index in workerPool.ahead. The first worker is for large PREPAREs outside a group. The
 	// next two lead alternately, so that a group is locked before its followers wait.
 	firstFollowerIndex = 3
+	// minEarlyWorkerCount is the number of workers among which assignEarlyPrepares rotates small PREPAREs.
+	minEarlyWorkerCount = 2
 )
 
 // assignPrepares assigns the PREPAREs that batch needs.
@@ -22,10 +24,14 @@ const (
 //
 // A small PREPARE that joins no group runs on flushWorker, where it needs no wake-up.
 func (s *Scheduler) assignPrepares(batch *queuedBatch, flushWorker *worker) {
+	isEarly := s.shouldPrepareEarly()
+	if isEarly {
+		s.assignEarlyPrepares(batch)
+	}
 	for _, prepare := range batch.prepares {
 		s.waitingPrepares[0] = nil
 		s.waitingPrepares = s.waitingPrepares[1:]
-		if prepare.worker != nil || s.assignGroup(prepare) {
+		if prepare.worker != nil || !isEarly && s.assignGroup(prepare) {
 			continue
 		}
 		w := flushWorker
@@ -34,6 +40,30 @@ func (s *Scheduler) assignPrepares(batch *queuedBatch, flushWorker *worker) {
 		}
 		s.sentEndTime += 2 * flushCost
 		s.assignPrepare(w, prepare, batch.isPolling)
+	}
+}
+
+func (s *Scheduler) shouldPrepareEarly() bool { return s.hasFastFlush && len(s.batches) > roundLength }
+
+// assignEarlyPrepares replaces the groups of a backlog if flushes are fast. The PREPAREs of the next prepareLead batches wait only for their
+// dependencies, on a few workers. That costs more flushes, but those backends keep their caches, and no verdict queues behind a whole group
+// for TwoPhaseStateLock and ProcArrayLock. A PREPARE that depends on its previous batch is left to the flush worker.
+func (s *Scheduler) assignEarlyPrepares(batch *queuedBatch) {
+	for _, prepare := range s.waitingPrepares {
+		if prepare.sequence > batch.sequence+prepareLead {
+			return
+		}
+		if prepare.worker != nil || prepare.dependency.GetSequence() >= min(batch.sequence, prepare.sequence-1) {
+			continue
+		}
+		workerCount := minEarlyWorkerCount + int(prepare.getWriteCost()/flushCost)
+		s.workers.requestConnections(s.workers.ahead, workerCount)
+		workers := s.workers.listOpenAhead()
+		if len(workers) == 0 {
+			return
+		}
+		s.earlyCount++
+		s.assignPrepare(workers[s.earlyCount%min(workerCount, len(workers))], prepare, false)
 	}
 }
 

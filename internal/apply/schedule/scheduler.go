@@ -106,6 +106,8 @@ type Scheduler struct {
 	nextPrepares    []*queuedPrepare // submitted since the last batch
 	waitingPrepares []*queuedPrepare // of the batches that are in no run, and nextPrepares
 	groupCount      int              // of the groups of PREPAREs so far
+	earlyCount      int              // of the PREPAREs of assignEarlyPrepares so far
+	hasFastFlush    bool
 	actions         Actions
 }
 
@@ -167,6 +169,9 @@ func (s *Scheduler) SubmitBatch(batch Batch, now Microseconds) {
 	}
 	s.policy.recordSubmission(queued, len(s.batches))
 }
+
+// SetFastFlush tells whether a flush of the subscriber is short compared with waking a group of backends. It affects only speed.
+func (s *Scheduler) SetFastFlush(isFast bool) { s.hasFastFlush = isFast }
 
 // SkipSequence records that the caller has committed the next batch outside a run. IsDrained must be true.
 func (s *Scheduler) SkipSequence() { s.completedSequence++ }
