@@ -3,84 +3,13 @@
 package relay_test
 
 import (
-	"context"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
-	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/patroni"
 	"pgfanout/testbed/topology"
 )
-
-const patroniConfig = `
-scope: publisher
-name: %s
-restapi: {listen: "%s", connect_address: "%[2]s"}
-etcd3: {host: "%s"}
-bootstrap:
-  dcs:
-    loop_wait: 1
-    postgresql: {parameters: {wal_level: logical, max_slot_wal_keep_size: 1GB, wal_keep_size: 16MB, fsync: "off"}}
-  initdb: [{auth: trust}, {encoding: UTF8}, no-sync]
-postgresql:
-  listen: "%s"
-  connect_address: "%[4]s"
-  data_dir: %s/data
-  pgpass: %[5]s/pgpass
-  bin_dir: %s
-  authentication: {superuser: {username: postgres}, replication: {username: replicator}}
-  parameters: {unix_socket_directories: ""}
-`
-
-func reservePort(t *testing.T) *pgserver.Port {
-	t.Helper()
-	port, err := pgserver.ReservePort()
-	requireNoError(t, err)
-	t.Cleanup(port.Release)
-	return port
-}
-
-// startPatroniMember returns a member's database "postgres" and its configuration file, once it accepts connections.
-func startPatroniMember(t *testing.T, top *topology.Topology, name, etcdAddress string) (topology.Database, string) {
-	t.Helper()
-	directory, err := os.MkdirTemp("", "pgfanout-patroni-")
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, os.RemoveAll(directory)) })
-	requireNoError(t, pgserver.MakeDirectory(directory))
-	binaries, err := pgserver.FindBinaries(15)
-	requireNoError(t, err)
-	port := reservePort(t)
-	configPath := filepath.Join(directory, "patroni.yml")
-	text := fmt.Appendf(nil, patroniConfig, name, reservePort(t).GetAddress(), etcdAddress, port.GetAddress(), directory, binaries)
-	requireNoError(t, os.WriteFile(configPath, text, 0o644))
-
-	member := top.AddDaemon(name, "patroni", configPath)
-	member.Options.Directory = directory
-	member.Options.Credential, err = pgserver.GetCredential()
-	requireNoError(t, err)
-	requireNoError(t, member.Start())
-	t.Cleanup(func() { requireNoError(t, member.Stop(context.Background())) })
-	database := topology.Database{Server: &pgserver.Server{Host: "127.0.0.1", Port: port.Number}, DatabaseName: "postgres"}
-	waitForQuery(t, database, "1", "SELECT count(*) FROM pg_roles WHERE rolname = 'replicator'")
-	return database, configPath
-}
-
-// runPatronictl repeats a command until it succeeds.
-func runPatronictl(t *testing.T, configPath, input string, arguments ...string) {
-	t.Helper()
-	waitUntil(t, func(ctx context.Context) error {
-		command := exec.CommandContext(ctx, "patronictl", append([]string{"-c", configPath}, arguments...)...)
-		command.Stdin = strings.NewReader(input)
-		if output, err := command.CombinedOutput(); err != nil || strings.Contains(string(output), "failed") {
-			return fmt.Errorf("patronictl %s: error %w, output %s", arguments[0], err, output)
-		}
-		return nil
-	})
-}
 
 func waitForPatroniCycles(t *testing.T, member topology.Database) {
 	t.Helper()
@@ -96,13 +25,12 @@ func TestPatroniSwitchoverWhileRelayIsStopped(t *testing.T) {
 			top := topology.CreateForTest(t, options)
 			relay := top.Relays[0]
 			subscriber := top.Subscribers[0]
-			etcdAddress := reservePort(t).GetAddress()
-			peerURL := "http://" + reservePort(t).GetAddress()
-			requireNoError(t, top.AddDaemon("etcd", "etcd", "--data-dir", filepath.Join(top.Directory, "etcd"),
-				"--listen-client-urls", "http://"+etcdAddress, "--advertise-client-urls", "http://"+etcdAddress,
-				"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL).Start())
-			leader, configPath := startPatroniMember(t, top, "first", etcdAddress)
-			replica, _ := startPatroniMember(t, top, "second", etcdAddress)
+			cluster := &patroni.Cluster{
+				T: t, Topology: top, Scope: "publisher", EtcdAddress: patroni.StartEtcd(t, top),
+				Settings: "postgresql: {parameters: {wal_level: logical, max_slot_wal_keep_size: 1GB, wal_keep_size: 16MB}}",
+			}
+			leader := topology.Database{Server: cluster.StartMember("first").Server, DatabaseName: "postgres"}
+			replica := topology.Database{Server: cluster.StartMember("second").Server, DatabaseName: "postgres"}
 			leader.MustExec(t, options.Schema+";"+options.PublisherSQL)
 			top.Publisher = leader
 			setPublisherDSN(t, top, getFailoverDSN(top, replica.Server))
@@ -110,14 +38,14 @@ func TestPatroniSwitchoverWhileRelayIsStopped(t *testing.T) {
 			fix := regexp.MustCompile(`ignore_slots: \[.*\]`).FindString(top.MustRunCommand(t, "check"))
 			requireContains(t, fix, "pgfanout_relay1_")
 			if appliesFix {
-				runPatronictl(t, configPath, fix, "edit-config", "--force", "--quiet", "--apply", "-")
+				cluster.RunPatronictl(fix, "edit-config", "--force", "--quiet", "--apply", "-")
 			}
 			requireNoError(t, top.StartDaemons(t.Context()))
 			waitForPatroniCycles(t, leader)
 			waitForCheckpoint(t, top, relay)
 			relay.Kill()
 			insertItems(t, leader, 5)
-			runPatronictl(t, configPath, "", "switchover", "--force", "--candidate", "second")
+			cluster.RunPatronictl("", "switchover", "--force", "--candidate", "second")
 			waitForQuery(t, replica, "false", "pg_is_in_recovery()")
 			top.Publisher = replica
 			waitForPatroniCycles(t, replica)

@@ -164,7 +164,6 @@ power loss on real machines.
 `go test ./testbed/compat -run 'RandomLocalWriters|RandomTriggers' -row-seed N` generates local writers, and compares triggers and
 defaults with built-in replication.
 `go test -tags django ./testbed/compat -run Django` runs 33 Django migrations under load; it needs Django and psycopg2.
-With `patroni` and `etcd` installed, `go test -tags patroni -run Patroni ./internal/relay` tests a switchover.
 `lz4` and `zstd` are tested on 17 and 18 only, because the tested builds of 15 and 16 lack them.
 
 ### PostgreSQL's test suites
