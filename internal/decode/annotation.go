@@ -14,9 +14,6 @@ import (
 // record. It therefore stays valid when other changes are rolled back or omitted. Whatever moves or removes that change
 // does the same to the Position, which visitMessages passes with it.
 
-// ownMessagePrefix is that of the empty messages by which pgfanout forces a flush.
-const ownMessagePrefix = "pgfanout"
-
 // appendPosition appends the Position message of a change at lsn, unless t has no annotations or the zero Position applies.
 func (t *transaction) appendPosition(dst []byte, lsn pg.LSN, origin pg.OriginID, flags entry.PositionFlags) []byte {
 	if origin != 0 {
@@ -40,7 +37,7 @@ func cutPosition(change []byte) (position, message entry.Message) {
 // decodeLogicalMessage takes a record of wal.ManagerMessage. owner may be nil.
 func (d *Decoder) decodeLogicalMessage(owner *transaction, record *wal.Record) error {
 	var parsed wal.Message
-	if err := parsed.Parse(record); err != nil || parsed.Database != d.database || string(parsed.Prefix) == ownMessagePrefix {
+	if err := parsed.Parse(record); err != nil || !parsed.IsFromApplication(d.database) {
 		return err
 	}
 	logical := entry.LogicalMessage{Prefix: parsed.Prefix, Content: parsed.Content}

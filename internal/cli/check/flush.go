@@ -21,7 +21,7 @@ func measureFlushTime(ctx context.Context, conn *pgx.Conn) (time.Duration, error
 		samples := make([]time.Duration, sampleCount)
 		for sample := range samples {
 			start := time.Now()
-			if _, err := conn.Exec(ctx, "SELECT pg_logical_emit_message(true, 'pgfanout check', '')"); err != nil {
+			if _, err := conn.Exec(ctx, "SELECT pg_logical_emit_message(true, 'pgfanout', '')"); err != nil {
 				return 0, err
 			}
 			samples[sample] = time.Since(start)

@@ -26,6 +26,11 @@ type Message struct {
 	Prefix, Content []byte
 }
 
+// IsFromApplication reports whether the message is of database, and is not one of those by which pgfanout forces a flush.
+func (m *Message) IsFromApplication(database pg.OID) bool {
+	return m.Database == database && string(m.Prefix) != "pgfanout"
+}
+
 // Parse sets the fields from a record of ManagerMessage. Above MaxMessageSize, Content is nil and Prefix may lack its end.
 func (m *Message) Parse(record *Record) error {
 	main := record.MainData

@@ -25,6 +25,8 @@ type Evidence struct {
 	UnchangedTables map[pg.OID]bool
 	// restored has the catalog rows that are still as pg_upgrade wrote them.
 	restored map[catalogRow]bool
+	// messagePrefixes has those of the logical messages that the change log lacks.
+	messagePrefixes map[string]bool
 }
 
 // catalogRow identifies a row whose OID or node tree pg_upgrade does not keep.
@@ -68,6 +70,7 @@ func CollectEvidence(ctx context.Context, options ingest.Options, bootstrap *cat
 	var firstXID pg.XID
 	var parseErr error
 	changedFiles := map[wal.RelFileLocator]bool{}
+	evidence.messagePrefixes = map[string]bool{}
 	err = ingest.ReadRecords(ctx, options, startLSN, bootstrap.ConsistentLSN, func(records []wal.Record) {
 		for index := range records {
 			if firstXID == 0 && parseErr == nil {
@@ -75,6 +78,12 @@ func CollectEvidence(ctx context.Context, options ingest.Options, bootstrap *cat
 			}
 			if file, isFound := records[index].FindChangedFile(); isFound && file.Database == bootstrap.Database {
 				changedFiles[file] = true
+			}
+			if record := &records[index]; record.ResourceManager == wal.ManagerMessage && parseErr == nil {
+				var message wal.Message
+				if parseErr = message.Parse(record); message.IsFromApplication(bootstrap.Database) {
+					evidence.messagePrefixes[string(message.Prefix)] = true
+				}
 			}
 		}
 	})

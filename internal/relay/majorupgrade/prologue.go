@@ -1,6 +1,7 @@
 package majorupgrade
 
 import (
+	"maps"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -32,7 +33,12 @@ func BuildPrologue(shutdown pg.Shutdown, earlier *schema.State, bootstrap *catal
 	header := entry.Header{Kind: entry.Commit, Timeline: shutdown.Incarnation.Timeline + 1, XID: entry.MajorUpgradeXID, EndLSN: shutdown.LSN, Time: now}
 	for _, change := range []*schema.Change{renumbered.ToChange(), difference} {
 		header.LSN, header.EndLSN = header.EndLSN, header.EndLSN+entrySize
-		prologue = entry.AppendEnd(entry.AppendSchema(entry.AppendBegin(prologue, &header), change))
+		if prologue = entry.AppendSchema(entry.AppendBegin(prologue, &header), change); change == difference {
+			for _, prefix := range slices.Sorted(maps.Keys(evidence.messagePrefixes)) { // which stop their consumers
+				prologue = entry.AppendLogical(prologue, entry.LogicalMessage{Prefix: []byte(prefix)})
+			}
+		}
+		prologue = entry.AppendEnd(prologue)
 	}
 	heartbeat := entry.Header{Kind: entry.Heartbeat, Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN, EndLSN: bootstrap.StartLSN, Time: now}
 	return entry.AppendEnd(entry.AppendBegin(prologue, &heartbeat)), changedTables

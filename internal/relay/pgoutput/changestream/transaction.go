@@ -122,6 +122,9 @@ func (w *transactionWriter) writeLogicalMessage(message entry.Message) error {
 	if err != nil || !slices.ContainsFunc(w.options.MessagePrefixes, func(pattern string) bool { return config.MatchesPrefix(pattern, string(logical.Prefix)) }) {
 		return err
 	}
+	if w.header.XID == entry.MajorUpgradeXID {
+		return failure.New(failure.CodeUndecodableChange, "the change log lacks the logical messages with prefix %.63q that the upgraded publisher wrote before `upgrade-publisher finish`", logical.Prefix)
+	}
 	if logical.OmittedSize > 0 {
 		return failure.New(failure.CodeRowTooLarge, "the logical message with prefix %.63q has %d bytes, expected at most %d", logical.Prefix, logical.OmittedSize, wal.MaxMessageSize)
 	}
