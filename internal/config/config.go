@@ -39,6 +39,8 @@ type Config struct {
 // Publisher is the [publisher] table.
 type Publisher struct {
 	DSN string `toml:"dsn"`
+	// CopyDSN lists the standbys from which copies and verify read tables; empty selects the primary.
+	CopyDSN string `toml:"copy_dsn"`
 	// WaitForStandbys names the standbys that must flush WAL before a relay decodes it; see GetStandbyQuorum.
 	WaitForStandbys string `toml:"wait_for_standbys"`
 }

@@ -5,10 +5,15 @@ import (
 	"fmt"
 )
 
-// RequirePublisherDSN returns an error unless the publisher's DSN is present and valid, and has the hosts of wait_for_standbys.
+// RequirePublisherDSN returns an error unless the publisher's DSN is present and valid, and has the hosts of wait_for_standbys. copy_dsn may be absent.
 func (c *Config) RequirePublisherDSN() error {
 	if _, err := c.Publisher.GetStandbyQuorum(); err != nil {
 		return fmt.Errorf("%s: [publisher]: %w", c.Path, err)
+	}
+	if c.Publisher.CopyDSN != "" {
+		if err := CheckDSN(c.Publisher.CopyDSN); err != nil {
+			return fmt.Errorf("%s: [publisher]: copy_dsn: %w", c.Path, err)
+		}
 	}
 	return nil
 }

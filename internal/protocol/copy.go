@@ -263,6 +263,9 @@ func (s *Stream) receiveDocument(value any) error {
 type RangeResult struct {
 	// EndLSN is the publisher's WAL insert position after the last row was read. Later DDL has not affected the rows.
 	EndLSN pg.LSN `json:"end_lsn"`
+	// With publisher.copy_dsn, a range of blocks has either the address of the Standby that it was read on, or the cause of its Fallback to the primary.
+	Standby  string `json:"standby,omitzero"`
+	Fallback string `json:"fallback,omitzero"`
 }
 
 // SendRangeResult ends the answer to ReadRange.

@@ -235,6 +235,9 @@ type CopyRate struct {
 	CopyRemainingSeconds float64 `json:"copy_remaining_seconds,omitzero"`
 	// CopyRestart tells why the copy last discarded staged rows, or is empty.
 	CopyRestart string `json:"copy_restart,omitzero"`
+	// CopyStandby and CopyFallback are the latest RangeResult.Standby and RangeResult.Fallback of the copy that were not empty.
+	CopyStandby  string `json:"copy_standby,omitzero"`
+	CopyFallback string `json:"copy_fallback,omitzero"`
 }
 
 // ErrorCode classifies a relay's refusal.

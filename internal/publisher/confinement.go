@@ -112,6 +112,11 @@ func ChooseConfinement(ctx context.Context, conn *pgx.Conn, table pg.OID) (Confi
 	return chooseConfinement(ctx, conn, table, false)
 }
 
+// ChooseCopyConfinement is ChooseConfinement for the queries of a copy.
+func ChooseCopyConfinement(ctx context.Context, conn *pgx.Conn, table pg.OID) (Confinement, error) {
+	return chooseConfinement(ctx, conn, table, true)
+}
+
 // chooseConfinement needs no USAGE on the columns' types if isCopy is true. Any other query can have a constant
 // of such a type or a cast to it, for which CREATE VIEW requires that privilege in PostgreSQL 18.6.
 func chooseConfinement(ctx context.Context, conn *pgx.Conn, table pg.OID, isCopy bool) (Confinement, error) {
@@ -153,13 +158,16 @@ func (c Confinement) explainQuery(ctx context.Context, conn *pgx.Conn, query str
 	return line, err
 }
 
+// querySettingsSQL precedes a query in its transaction.
+const querySettingsSQL = "SET LOCAL constraint_exclusion = off; SET LOCAL transaction_read_only = on; "
+
 func (c Confinement) runFunction(ctx context.Context, conn *pgx.Conn, query, definition string, run func() error) error {
 	attempt := func(settingsSQL string) error {
 		return RunAndUnlock(ctx, conn, func() error {
 			if err := c.createFunction(ctx, conn, query, definition); err != nil {
 				return err
 			}
-			if _, err := conn.Exec(ctx, "SET LOCAL constraint_exclusion = off; SET LOCAL transaction_read_only = on; "+settingsSQL); err != nil {
+			if _, err := conn.Exec(ctx, querySettingsSQL+settingsSQL); err != nil {
 				return err
 			}
 			return run()
@@ -172,10 +180,14 @@ func (c Confinement) runFunction(ctx context.Context, conn *pgx.Conn, query, def
 				"qualify that name, or run ALTER FUNCTION ... SET search_path", err)
 		}
 	}
+	return c.resetStatements(ctx, conn, err)
+}
+
+// resetStatements follows a query, whose error it returns too. The owner's code can replace a prepared statement, which no rollback restores.
+func (c Confinement) resetStatements(ctx context.Context, conn *pgx.Conn, err error) error {
 	if c.role == "" || conn.IsClosed() {
 		return err
 	}
-	// The owner's code can replace a prepared statement, which no rollback restores.
 	return errors.Join(err, conn.DeallocateAll(ctx))
 }
 

@@ -36,7 +36,7 @@ var sessionSettings = sqlconn.Settings{
 	"wal_sender_timeout": "5s",
 }
 
-// Host is one server of publisher.dsn.
+// Host is one server of publisher.dsn or publisher.copy_dsn.
 type Host struct {
 	dsn      string
 	config   *pgx.ConnConfig
@@ -83,6 +83,14 @@ func ParseHosts(dsn string) ([]*Host, error) {
 
 // GetHost returns the host of a connection that Connect has opened for dsn.
 func GetHost(dsn string, conn *pgx.Conn) *Host { return &Host{dsn: dsn, config: conn.Config()} }
+
+// ParseCopyHosts is ParseHosts for publisher.copy_dsn.
+func ParseCopyHosts(dsn string) ([]*Host, error) {
+	if _, err := config.ParseDSN(dsn); err != nil {
+		return nil, fmt.Errorf("publisher.copy_dsn: %w", err)
+	}
+	return ParseHosts(dsn)
+}
 
 func (h *Host) String() string {
 	return net.JoinHostPort(h.config.Host, strconv.Itoa(int(h.config.Port)))

@@ -127,6 +127,9 @@ func (s *Scan) ChooseAccess(ctx context.Context, conn *pgx.Conn) (condition stri
 	return fmt.Sprintf("tableoid = '%d'", s.Table.OID), err
 }
 
+// IsIndivisible reports whether the role may not select rows by their TIDs.
+func (s *Scan) IsIndivisible() bool { return s.isIndivisible }
+
 // FormatBlockCondition selects the rows of the blocks from firstBlock up to but excluding endBlock.
 func (s *Scan) FormatBlockCondition(firstBlock, endBlock int64) string {
 	if s.isIndivisible {
@@ -260,7 +263,7 @@ var rowEstimatePattern = regexp.MustCompile(` rows=(\d{1,18}) width=\d+\)$`)
 
 // EstimateQueryRows returns the planner's estimate for a query of table. It fails if the query is not permitted.
 func EstimateQueryRows(ctx context.Context, conn *pgx.Conn, table pg.OID, query string) (int64, error) {
-	confinement, err := chooseConfinement(ctx, conn, table, true)
+	confinement, err := ChooseCopyConfinement(ctx, conn, table)
 	if err != nil {
 		return 0, err
 	}
@@ -285,16 +288,28 @@ func PlanScan(ctx context.Context, conn *pgx.Conn, scan Scan, query string) (sto
 
 // CopyScan is CopyRows for a query of scan in an exported snapshot. It holds locks only until it returns.
 func CopyScan(ctx context.Context, conn *pgx.Conn, snapshotName string, scan Scan, query string, writer io.Writer) error {
+	return runAtSnapshot(ctx, conn, snapshotName, scan, func(confinement Confinement) error {
+		return confinement.RunQuery(ctx, conn, query, func(query string) error { return CopyRows(ctx, conn, query, writer) })
+	})
+}
+
+// runAtSnapshot calls run between ImportSnapshot and the end of its transaction.
+func runAtSnapshot(ctx context.Context, conn *pgx.Conn, snapshotName string, scan Scan, run func(Confinement) error) error {
 	// The planner reads the current catalog, not that of the snapshot.
-	confinement, err := chooseConfinement(ctx, conn, scan.Table.OID, true)
+	confinement, err := ChooseCopyConfinement(ctx, conn, scan.Table.OID)
 	if err != nil {
 		return err
 	}
 	if err = ImportSnapshot(ctx, conn, snapshotName, scan); err == nil {
-		err = confinement.RunQuery(ctx, conn, query, func(query string) error { return CopyRows(ctx, conn, query, writer) })
+		err = run(confinement)
 	}
 	_, _ = conn.Exec(ctx, "ROLLBACK") // it fails only if the connection has ended, and with it the transaction
 	return err
+}
+
+// CheckScan fails if CopyScan would fail before its query.
+func CheckScan(ctx context.Context, conn *pgx.Conn, snapshotName string, scan Scan) error {
+	return runAtSnapshot(ctx, conn, snapshotName, scan, func(Confinement) error { return nil })
 }
 
 // CopyRows writes the result of a query in the binary COPY format. Each call of Write receives one

@@ -14,9 +14,12 @@ func HasTables(ctx context.Context, conn *pgx.Conn) (bool, error) {
 // ListTables returns the qualified names of the tables that CreateTables creates.
 func ListTables() ([]string, error) { return publisherSchema.ListTables() }
 
-// DropTables reverses CreateTables and CreateConsumerView.
+// DropTables reverses CreateTables, CreateConsumerView and CreateReaders.
 func DropTables(ctx context.Context, conn *pgx.Conn) error {
 	if err := dropConsumerView(ctx, conn); err != nil {
+		return err
+	}
+	if err := changeReaders(ctx, conn, formatReaderRemoval("true")); err != nil {
 		return err
 	}
 	return publisherSchema.Remove(ctx, conn)

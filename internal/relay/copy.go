@@ -39,6 +39,9 @@ func (s *subscriptionStream) GetPrimary() (*publisher.Host, error) {
 	return primary.Host, err
 }
 
+// GetCopyDSN implements stream.Relay.
+func (s *subscriptionStream) GetCopyDSN() string { return s.config.getConfig().Publisher.CopyDSN }
+
 // FlushWAL implements stream.Relay.
 func (s *subscriptionStream) FlushWAL(ctx context.Context) error {
 	return s.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {

@@ -69,6 +69,8 @@ type Statistics struct {
 	PreinstalledCount atomic.Int64
 	// SwapCount counts the first copies of package firstcopy that swapped their tables.
 	SwapCount atomic.Int64
+	// StandbyCount counts the snapshots that copies took on a standby of copy_dsn.
+	StandbyCount atomic.Int64
 	// CollisionCount counts the stops at a local object that has the name of a published table.
 	CollisionCount atomic.Int64
 	// RepairCount counts the stops at a schema change that their remedy has ended.
@@ -80,10 +82,11 @@ type Statistics struct {
 func (s *Statistics) String() string {
 	return fmt.Sprintf("%d cases, %d statements (%d failed on the publisher), %d transactions with %d changes equal to pgoutput "+
 		"(which failed in %d rounds), %d served messages equal to a real slot's (%d transactions exempt), "+
-		"%d copies (%d beside the stream, %d swaps), %d resyncs, %d name collisions, %d repairs, %d rollbacks of prepared transactions",
+		"%d copies (%d beside the stream, %d swaps, %d snapshots of a standby), %d resyncs, %d name collisions, %d repairs, %d rollbacks of prepared transactions",
 		s.CaseCount.Load(), s.StatementCount.Load(), s.FailedStatementCount.Load(), s.TransactionCount.Load(), s.ChangeCount.Load(),
 		s.PgoutputFailureCount.Load(), s.ServedMessageCount.Load(), s.ExemptTransactionCount.Load(),
-		s.CopyCount.Load(), s.PreinstalledCount.Load(), s.SwapCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RepairCount.Load(), s.RollbackCount.Load())
+		s.CopyCount.Load(), s.PreinstalledCount.Load(), s.SwapCount.Load(),
+		s.StandbyCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RepairCount.Load(), s.RollbackCount.Load())
 }
 
 // listCaseIndexes returns the cases of each round.

@@ -31,6 +31,7 @@ type copyRound struct {
 
 	top        *topology.Topology
 	subscriber *topology.Subscriber
+	standby    *pgserver.Server // that of copy_dsn in a round with an odd seed, and otherwise nil
 
 	// The other fields describe the current case.
 	random   *rand.Rand
@@ -60,6 +61,13 @@ func (r *copyRound) run(ctx context.Context) (err error) {
 	}
 	defer func() { err = r.top.CloseWithError(err) }()
 	r.subscriber = r.top.Subscribers[0]
+	if r.seed%2 == 1 {
+		if r.standby, err = r.top.Publisher.Server.StartStandby(ctx, "standby", pgserver.Options{}); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, r.standby.Close()) }()
+		r.top.Keys["publisher"] = topology.Keys{"dsn": r.top.Publisher.GetDSN(), "copy_dsn": r.standby.GetDSN(r.top.Publisher.DatabaseName)}
+	}
 	for _, index := range r.options.listCaseIndexes() {
 		if r.runCase(ctx, index); r.err != nil {
 			return fmt.Errorf("%w\n-- to run this case alone: testbed compat --copies --seed %d --rounds 1 --case %d\n%s\n%s",
@@ -68,6 +76,7 @@ func (r *copyRound) run(ctx context.Context) (err error) {
 		r.statistics.CaseCount.Add(1)
 	}
 	r.statistics.countCopies(r.subscriber)
+	r.statistics.StandbyCount.Add(int64(strings.Count(r.top.Relays[0].ReadLog(), "the copy reads a standby")))
 	return nil
 }
 
@@ -195,8 +204,23 @@ func (r *copyRound) repeatCommand(ctx context.Context, command string, flags ...
 	})
 }
 
+// disturbStandby can restart the standby, or pause its replay until the result is called. It leaves the sequence of r.random as it is.
+func (r *copyRound) disturbStandby(ctx context.Context) (resume func()) {
+	switch step := len(r.log); {
+	case r.standby == nil:
+	case step%8 == 0:
+		r.runStep("-- kill the standby", func() error { r.standby.Kill(); return r.standby.Start(ctx) })
+	case step%2 == 1:
+		database := topology.Database{Server: r.standby, DatabaseName: "postgres"}
+		r.executeSQL(ctx, database, "SELECT pg_wal_replay_pause()")
+		return func() { r.executeSQL(ctx, database, "SELECT pg_wal_replay_resume()") }
+	}
+	return func() {}
+}
+
 // changeRows gives no id to a second region, so that the stream cannot violate the narrower one.
 func (r *copyRound) changeRows(ctx context.Context) {
+	defer r.disturbStandby(ctx)()
 	for range r.random.IntN(4) {
 		condition := fmt.Sprintf(" WHERE token %% 101 = %d", r.random.IntN(101))
 		sql := chooseItem(r.random,

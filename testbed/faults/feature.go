@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,10 +24,12 @@ const (
 	FeatureWaits history.Feature = "waits"
 	// FeatureTriggers runs triggersSQL on one subscriber.
 	FeatureTriggers history.Feature = "triggers"
+	// FeatureCopyDSN sets publisher.copy_dsn to both hosts of the publisher, if Options.HasStandby.
+	FeatureCopyDSN history.Feature = "copy-dsn"
 )
 
 // Features lists all features.
-var Features = append([]history.Feature{FeatureOptions, FeatureSettings, FeatureWaits, FeatureTriggers}, history.Features...)
+var Features = append([]history.Feature{FeatureOptions, FeatureSettings, FeatureWaits, FeatureTriggers, FeatureCopyDSN}, history.Features...)
 
 const (
 	// roleName is the role of the daemons and commands on every server.
@@ -57,6 +60,13 @@ func (c *campaign) enableFeatures(ctx context.Context) (err error) {
 		for _, hosts := range c.listHostPairs() {
 			err = errors.Join(err, c.waitUntil(ctx, func(ctx context.Context) error { return hosts.database.Exec(ctx, sql) }))
 		}
+	}
+	if c.options.hasFeature(FeatureCopyDSN) && c.options.HasStandby {
+		for _, view := range append(slices.Collect(maps.Values(c.views)), c.Topology) {
+			keys := view.Keys["publisher"].(topology.Keys)
+			keys["copy_dsn"] = keys["dsn"]
+		}
+		err = errors.Join(err, c.writeConfigs())
 	}
 	if c.options.hasFeature(FeatureWaits) {
 		for index := range c.Subscribers {

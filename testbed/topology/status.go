@@ -45,6 +45,8 @@ type SubscriptionStatus struct {
 	CopyPhase            string  `json:"copy_phase"`
 	CopyRemainingSeconds float64 `json:"copy_remaining_seconds"`
 	CopyPause            string  `json:"copy_pause"`
+	CopyStandby          string  `json:"copy_standby"`
+	CopyFallback         string  `json:"copy_fallback"`
 }
 
 // Status is the output of `pgfanout status --json`.

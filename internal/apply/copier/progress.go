@@ -30,6 +30,8 @@ type Status struct {
 	WaitDuration time.Duration
 	// LastRestart is zero unless the copy has discarded the staged rows of a table.
 	LastRestart Restart
+	// Standby and Fallback are as in protocol.CopyRate.
+	Standby, Fallback string
 }
 
 // Restart describes the times that the copy of one table has restarted.
@@ -88,6 +90,13 @@ func (p *Progress) ForgetRestarts() {
 	defer p.mutex.Unlock()
 	p.restarts = nil
 	p.status.LastRestart = Restart{}
+	p.status.Standby, p.status.Fallback = "", ""
+}
+
+func (p *Progress) recordSource(result protocol.RangeResult) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.status.Standby, p.status.Fallback = cmp.Or(result.Standby, p.status.Standby), cmp.Or(result.Fallback, p.status.Fallback)
 }
 
 // recordRestart returns the table's Restart.Count.

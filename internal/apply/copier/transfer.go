@@ -147,6 +147,7 @@ func (t *tableTransfer) readRange(ctx context.Context, request protocol.RangeReq
 		}
 		return consume(rows)
 	})
+	t.Progress.recordSource(result)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.table.readLSN = max(t.table.readLSN, result.EndLSN)

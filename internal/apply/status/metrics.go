@@ -73,5 +73,10 @@ func NewCollector(p *Tracker) prometheus.Collector {
 			isPaused = 1
 		}
 		send("copy_pause", "1 while a copy keeps the other tables from streaming, and otherwise 0.", prometheus.GaugeValue, isPaused)
+		var hasFallback float64
+		if report.CopyFallback != "" {
+			hasFallback = 1
+		}
+		send("copy_fallback", "1 if the running copy has read the primary instead of copy_dsn, and otherwise 0.", prometheus.GaugeValue, hasFallback)
 	})
 }

@@ -87,6 +87,7 @@ func (p *Tracker) describeCopy(report *protocol.Report) {
 	if p.applied.NeedsCopy() {
 		report.CopyPhase = status.Phase
 		report.CopyPause = p.describePause(status)
+		report.CopyStandby, report.CopyFallback = status.Standby, status.Fallback
 	}
 	if status.Table != (schema.TableName{}) {
 		report.CopyTable = sessionerror.ToUTF8(p.info.Encoding, status.Table.String())

@@ -150,7 +150,7 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 	if err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("PostgreSQL %d, database %s", c.primary.MajorVersion, c.primary.Database), nil
+	return fmt.Sprintf("PostgreSQL %d, database %s", c.primary.MajorVersion, c.primary.Database), c.checkCopyHosts(ctx)
 }
 
 // checkRelay examines the data directory of a relay that runs on this machine.

@@ -73,6 +73,9 @@ func (c *checker) checkReadAccess(ctx context.Context, target *publication.Targe
 		_, err = publisher.EstimateQueryRows(ctx, c.publisher.Conn, target.Table.OID, query)
 	}
 	if err == nil {
+		err = c.checkStandbyAccess(ctx, target)
+	}
+	if err == nil {
 		err = c.checkComparisonGrants(ctx, c.publisher.Conn, "publisher", target.Table.OID)
 	}
 	err = c.addMissingGrants(SeverityError, "a copy will stop", "publisher", err)

@@ -135,6 +135,12 @@ func (s *Subscription) writeProblem(text *strings.Builder, now time.Time) {
 	if s.CopyPause != "" {
 		fmt.Fprintf(text, "\n%s: %s\n", s.Name, s.CopyPause)
 	}
+	if s.CopyStandby != "" {
+		fmt.Fprintf(text, "\n%s: the copy has read rows from the standby %s\n", s.Name, s.CopyStandby)
+	}
+	if s.CopyFallback != "" {
+		fmt.Fprintf(text, "\n%s: the copy has read the primary instead of copy_dsn; %s\n", s.Name, s.CopyFallback)
+	}
 	if s.State == protocol.StateCopying && s.CopyRestart != "" {
 		fmt.Fprintf(text, "\n%s: %s\n", s.Name, s.CopyRestart)
 	}

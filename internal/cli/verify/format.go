@@ -37,6 +37,9 @@ func (r *Result) Format() string {
 		fmt.Fprintf(&text, " (%s)", r.Note)
 	}
 	text.WriteString("\n")
+	if r.Fallback != "" {
+		fmt.Fprintf(&text, "  scanned on the primary instead of copy_dsn: %s\n", r.Fallback)
+	}
 	for _, difference := range r.Differences {
 		fmt.Fprintf(&text, "  %s\n", strings.TrimSpace(string(difference.Kind)+" "+difference.Key))
 		writeRow(&text, "publisher: ", difference.Publisher, difference.PublisherCount)

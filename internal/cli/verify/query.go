@@ -48,10 +48,12 @@ type comparison struct {
 type side struct {
 	conn        *pgx.Conn
 	confinement publisher.Confinement
-	source      string // the text after FROM, ending in a WHERE clause
-	columns     []published.Column
-	expressions []string // for each column, the value that is compared
-	keyIndexes  []int    // into columns
+	// runElsewhere, unless nil, runs the queries on another server than that of conn.
+	runElsewhere func(ctx context.Context, query string, run queryRunner) error
+	source       string // the text after FROM, ending in a WHERE clause
+	columns      []published.Column
+	expressions  []string // for each column, the value that is compared
+	keyIndexes   []int    // into columns
 	// exactValues has, by index into columns, the bytea to compare instead of a value whose text omits a difference.
 	exactValues map[int]string
 	// sortedTexts has, by index into columns, the text that stands for a value in a key; see buildSortedText.
@@ -210,16 +212,23 @@ func buildPublishedFields(source schema.Column, subscriber published.Column) str
 
 // runQuery visits the values of each row, in binary format. The table's owner has code that the query can run, so it is confined.
 func (s *side) runQuery(ctx context.Context, query string, visit func(values [][]byte) error) error {
-	return s.confinement.RunQuery(ctx, s.conn, query, func(query string) error {
-		rows := s.conn.PgConn().ExecParams(ctx, query, nil, nil, nil, []int16{pgx.BinaryFormatCode})
+	run := func(ctx context.Context, conn *pgx.Conn, query string) error {
+		rows := conn.PgConn().ExecParams(ctx, query, nil, nil, nil, []int16{pgx.BinaryFormatCode})
 		var visitErr error
 		for visitErr == nil && rows.NextRow() {
 			visitErr = visit(rows.Values())
 		}
 		_, err := rows.Close()
 		return cmp.Or(visitErr, err)
-	})
+	}
+	if s.runElsewhere != nil {
+		return s.runElsewhere(ctx, query, run)
+	}
+	return s.confinement.RunQuery(ctx, s.conn, query, func(query string) error { return run(ctx, s.conn, query) })
 }
+
+// queryRunner runs a confined query.
+type queryRunner func(ctx context.Context, conn *pgx.Conn, query string) error
 
 func (s *side) hasKey() bool { return len(s.keyIndexes) > 0 }
 

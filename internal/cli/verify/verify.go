@@ -5,6 +5,7 @@
 //
 //  1. Scan. Both servers send a key and a hash for each row, sorted by key. The keys that differ are
 //     candidates, and go to a temporary file. Most are rows that changed between the snapshots.
+//     With publisher.copy_dsn, a standby replaces the publisher in this stage (standby.go).
 //  2. Recheck, for a batch of candidates. Read them on the publisher, wait until the subscriber has
 //     applied that position, read them there, and read them on the publisher again. A row is equal
 //     if the subscriber matches either read. It differs if it does not, and its version (xmin) on
@@ -88,6 +89,9 @@ type Result struct {
 	IsSkipped bool   `json:"skipped"`
 	IsBehind  bool   `json:"behind"` // a stopped subscriber has pending changes for the table
 	Note      string `json:"note"`   // why the table was skipped, or rows are undecided
+	// With publisher.copy_dsn, a large table has either the address of the Standby that has scanned it, or the cause of its Fallback to the primary.
+	Standby  string `json:"standby,omitzero"`
+	Fallback string `json:"fallback,omitzero"`
 	// UnrepairedReasons has the cause and the remedy for each differing key that Repair has left.
 	UnrepairedReasons []string `json:"-"`
 	// IsCreatedLater tells that a skipped table cannot differ, because neither server has it at the subscriber's position.
@@ -131,6 +135,7 @@ type session struct {
 	timeZone, searchPath string
 	stopGuard            func()
 	visibleLSN           pg.LSN // the commits up to here are visible on the publisher
+	standbyErr           error  // of copystandby.Open, which the session does not call again
 }
 
 // openSession takes over subscriber, a connection to the subscriber.
@@ -297,24 +302,11 @@ func (s *session) compareTable(ctx context.Context, target *publication.Target, 
 	if err != nil {
 		return err
 	}
-	candidates, err := newKeyFile()
+	candidates, err := c.findCandidates(ctx)
 	if err != nil {
 		return err
 	}
 	defer candidates.close()
-	err = c.mergeRows(ctx, c.publisherSide.source, c.subscriberSide.source, func(key string, expected, actual version) error {
-		if expected.content == actual.content || c.acceptUnpublished(expected.count, actual.count) {
-			return nil
-		}
-		if actual.hasKeptRows(expected.count) {
-			result.KeptCount += int64(actual.count - expected.count)
-			return nil
-		}
-		return candidates.add(key)
-	})
-	if err != nil {
-		return err
-	}
 	if !c.publisherSide.canCompareKeyValues && candidates.keyCount > maxBatchKeyCount {
 		remaining, err := newKeyFile()
 		if err != nil {
@@ -327,4 +319,27 @@ func (s *session) compareTable(ctx context.Context, target *publication.Target, 
 		candidates = remaining
 	}
 	return candidates.forEachBatch(func(keys []string) error { return c.recheckRows(ctx, keys) })
+}
+
+// scanRows returns the keys that differ between a snapshot of each side.
+func (c *comparison) scanRows(ctx context.Context) (*keyFile, error) {
+	candidates, err := newKeyFile()
+	if err != nil {
+		return nil, err
+	}
+	err = c.mergeRows(ctx, c.publisherSide.source, c.subscriberSide.source, func(key string, expected, actual version) error {
+		if expected.content == actual.content || c.acceptUnpublished(expected.count, actual.count) {
+			return nil
+		}
+		if actual.hasKeptRows(expected.count) {
+			c.result.KeptCount += int64(actual.count - expected.count)
+			return nil
+		}
+		return candidates.add(key)
+	})
+	if err != nil {
+		candidates.close()
+		return nil, err
+	}
+	return candidates, nil
 }

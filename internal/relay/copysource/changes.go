@@ -156,13 +156,24 @@ func (r *rangeReader) sendChangedRows(ctx context.Context, keyColumns []int, isK
 
 // readChangedKeys visits the old and the new key of each change between two snapshots, or of those that a keyed copy needs.
 func (r *rangeReader) readChangedKeys(ctx context.Context, extractor *keyExtractor, isKeyed bool, visit func(entry.Tuple) error) error {
+	visitMessage := extractor.newKeyVisitor(visit)
+	if isKeyed {
+		return r.readKeyedChanges(ctx, visitMessage)
+	}
+	s := r.snapshot
+	return s.planner.readMissingKeys(ctx, r.table.staged.snapshot, s.Plan.Snapshot.End.LSN, s.state, extractor.table.Name,
+		func(messages []byte) error { return entry.ForEachMessage(messages, visitMessage) })
+}
+
+// newKeyVisitor returns a function that visits the old and the new key of a change.
+func (e *keyExtractor) newKeyVisitor(visit func(entry.Tuple) error) func(entry.Message) error {
 	extractors := map[schema.TableID]*keyExtractor{} // a change lacks the columns that were added later
-	visitMessage := func(message entry.Message) error {
+	return func(message entry.Message) error {
 		switch message.GetKind() {
 		case entry.MessageTable:
 			table, err := entry.ParseTable(message)
 			if err == nil {
-				extractors[table.ID], err = extractor.convertTo(table)
+				extractors[table.ID], err = e.convertTo(table)
 			}
 			return err
 		case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
@@ -183,12 +194,6 @@ func (r *rangeReader) readChangedKeys(ctx context.Context, extractor *keyExtract
 		}
 		return err
 	}
-	if isKeyed {
-		return r.readKeyedChanges(ctx, visitMessage)
-	}
-	s := r.snapshot
-	return s.planner.readMissingKeys(ctx, r.table.staged.snapshot, s.Plan.Snapshot.End.LSN, s.state, extractor.table.Name,
-		func(messages []byte) error { return entry.ForEachMessage(messages, visitMessage) })
 }
 
 // sendRowsByKey compares keys as bytes, because the operator = can match one row to keys of two calls.

@@ -201,7 +201,11 @@ func (c *snapshotComparison) isUnchanged(target *publication.Target, startLSN, e
 // hasChanges reports whether a transaction may have changed the target's rows. OID 0 is that of a
 // failure of all tables.
 func (c *snapshotComparison) hasChanges(target *publication.Target) bool {
-	return c.written[0] != nil || slices.ContainsFunc(target.Sources, func(source publication.Source) bool { return c.written[source.Table.OID] != nil })
+	return c.hasChangesOf(target.GetSourceOIDs())
+}
+
+func (c *snapshotComparison) hasChangesOf(tables []pg.OID) bool {
+	return c.written[0] != nil || slices.ContainsFunc(tables, func(table pg.OID) bool { return c.written[table] != nil })
 }
 
 // mayLackValues reports whether a row may have entered the target's filters without a TOAST value.

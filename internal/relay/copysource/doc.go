@@ -4,7 +4,8 @@
 //
 //  1. Snapshot (snapshot.go). Retain the log from the oldest active LSN, and export a snapshot S. Its end L is
 //     the end of the log once that holds all WAL that existed when S was taken.
-//  2. Ranges (ranges.go). The applier reads block ranges of S in parallel and stages them.
+//  2. Ranges (ranges.go). The applier reads block ranges of S in parallel and stages them. With publisher.copy_dsn,
+//     the relay reads most of their rows on a standby (standby.go).
 //  3. Refresh (changes.go). After an interruption, the remaining ranges are read in a later snapshot.
 //     A row that nobody has modified is still in its block, and the log has the keys of all others,
 //     which are read again. The staged rows then equal the later snapshot.

@@ -28,6 +28,11 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 	if table == nil {
 		return result, protocol.NewError(protocol.CodeBlocked, "invalid range request: the table is not in the snapshot's plan")
 	}
+	if s.standby != nil && len(request.KeyColumns) == 0 {
+		if err = s.waitForStandby(ctx); err != nil {
+			return result, err
+		}
+	}
 	conn, err := s.connections.takeConnection(ctx)
 	if err != nil {
 		return result, s.planner.classifyAccessError(err)
@@ -38,7 +43,7 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 	if len(request.KeyColumns) > 0 {
 		err = reader.sendChangedRows(ctx, request.KeyColumns, request.IsKeyed)
 	} else {
-		err = reader.sendBlocks(ctx, request.Blocks)
+		err = reader.sendBlocks(ctx, request.Blocks, &result)
 	}
 	if err == nil {
 		_, result.EndLSN, err = publisher.ReadInsertPosition(ctx, conn)
@@ -52,9 +57,11 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 	return result, reader.output.Flush()
 }
 
-func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange) error {
+func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange, result *protocol.RangeResult) error {
 	for _, scan := range r.table.scans {
-		if scan.id == blocks.ScanID {
+		if scan.id == blocks.ScanID && r.snapshot.standby != nil {
+			return r.sendBlocksFromStandby(ctx, scan, blocks, result)
+		} else if scan.id == blocks.ScanID {
 			return r.readRows(ctx, scan, scan.FormatBlockCondition(blocks.FirstBlock, blocks.EndBlock), r.output.Write)
 		}
 	}
@@ -64,9 +71,12 @@ func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange
 // readRows passes an Insert message to next for each row of the scan that satisfies condition. It holds
 // locks only until it returns.
 func (r *rangeReader) readRows(ctx context.Context, scan tableScan, condition string, next stream.MessageHandler) error {
-	writer := spoolingRowWriter{
+	return publisher.CopyScan(ctx, r.conn, r.snapshot.name, scan.Scan, scan.query+" AND "+condition, r.newWriter(ctx, next))
+}
+
+func (r *rangeReader) newWriter(ctx context.Context, next stream.MessageHandler) spoolingRowWriter {
+	return spoolingRowWriter{
 		rowWriter: newRowWriter(r.table.target.Table, r.snapshot.state.Database.MajorVersion, next), directory: r.snapshot.connections.resources.temporaryDirectory,
 		beginLargeRow: func(size int) (func() error, error) { return r.beginLargeRow(ctx, size) },
 	}
-	return publisher.CopyScan(ctx, r.conn, r.snapshot.name, scan.Scan, scan.query+" AND "+condition, writer)
 }

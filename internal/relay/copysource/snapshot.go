@@ -36,6 +36,7 @@ type Snapshot struct {
 	state       *schema.State
 	tables      map[schema.TableName]*copiedTable
 	connections *connectionPool
+	standby     *standbySource // nil without publisher.copy_dsn
 	// The guard uses conn from the export until Close. guardCtx ends after it, with its error.
 	guardCtx  context.Context
 	stopGuard context.CancelFunc
@@ -44,6 +45,9 @@ type Snapshot struct {
 // TakeSnapshot performs step 1. The caller closes the result.
 func TakeSnapshot(ctx context.Context, sender stream.Sender, resources *CopyResources) (*Snapshot, error) {
 	s := &Snapshot{planner: newCopyPlanner(&sender), tables: map[schema.TableName]*copiedTable{}}
+	if dsn := sender.Relay.GetCopyDSN(); dsn != "" {
+		s.standby = &standbySource{dsn: dsn, ready: make(chan struct{})}
+	}
 	host, err := sender.Relay.GetPrimary()
 	if err != nil {
 		return nil, s.planner.classifyAccessError(err)
@@ -76,6 +80,9 @@ func (s *Snapshot) Close() {
 	}
 	if s.conn != nil {
 		sqlconn.Close(s.conn)
+	}
+	if s.standby != nil {
+		s.standby.close()
 	}
 }
 
@@ -253,7 +260,9 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 func (s *Snapshot) planReads(ctx context.Context, table *copiedTable, plan *protocol.TablePlan) error {
 	target := table.target
 	err := s.runGuarded(ctx, table, func(conn *pgx.Conn) (err error) {
-		plan.Scans, err = table.planScans(ctx, conn)
+		if plan.Scans, err = table.planScans(ctx, conn); err == nil && s.standby != nil {
+			err = table.planStandbyReads(ctx, conn)
+		}
 		return err
 	})
 	if protocol.HasCode(err, protocol.CodeCopyOutdated) {

@@ -23,6 +23,9 @@ type copiedTable struct {
 	staged            *snapshotComparison // nil unless the subscriber has staged rows that it can keep
 	erasedAnchor      pg.Anchor           // zero unless protocol.TablePlan.IsKeyed
 	isPreinstalled    bool                // see protocol.StagedTable
+	// confinements and standby are set only with publisher.copy_dsn.
+	confinements []publisher.Confinement
+	standby      standbyTable
 }
 
 type tableScan struct {

@@ -24,6 +24,8 @@ import (
 type Relay interface {
 	// GetPrimary returns the publisher's host that accepts writes.
 	GetPrimary() (*publisher.Host, error)
+	// GetCopyDSN returns the current value of publisher.copy_dsn.
+	GetCopyDSN() string
 	// FlushWAL returns when the publisher has flushed the WAL that existed at the call.
 	FlushWAL(ctx context.Context) error
 	// PinOldestActiveLSN durably retains the log from the oldest active LSN of a timeline, and returns that LSN.
