@@ -1,5 +1,7 @@
 # Hot rows while prepared transactions overlap
 
+[Transactions in doubt](transactions-in-doubt.md) has since replaced the hints in custom settings by TIDs that the applier keeps.
+
 ## Problem
 
 A prepared transaction keeps the subscriber from pruning, so freight's hottest dock rows collect tens of thousands of
