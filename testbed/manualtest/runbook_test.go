@@ -64,7 +64,7 @@ var scenarios = map[string]func(*scenario) []string{
 	"Major upgrade of the publisher": (*scenario).prepareMajorUpgrade,
 	"Rolling upgrade":                (*scenario).startPreviousRelease,
 	"Lost slot":                      (*scenario).loseSlot,
-	"Schema change":                  func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
+	"Schema change":                  func(s *scenario) []string { s.startUp(); return []string{"public.orders: equal, 10 rows"} },
 	"Applier loss":                   (*scenario).prepareApplierLoss,
 	"Subscriber failover":            (*scenario).prepareSubscriberFailover,
 	"Publisher failover":             (*scenario).prepareFailover,
@@ -89,9 +89,19 @@ func TestRunbook(t *testing.T) {
 	runScenarios(t, runbookPage, scenarios)
 }
 
+func TestSchemaChanges(t *testing.T) {
+	t.Parallel()
+	runScenarios(t, "docs/schema-changes.md", map[string]func(*scenario) []string{
+		"Common migrations": func(s *scenario) []string {
+			s.startUp()
+			return []string{" 10000\n", "years: {2026}", "public.carriers: equal, 1 rows"}
+		},
+	})
+}
+
 func runScenarios(t *testing.T, page string, scenarios map[string]func(*scenario) []string) {
 	for _, block := range readBlocks(t, page) {
-		if scenarios[block.section] == nil {
+		if scenarios[block.section] == nil && block.language != "sql" {
 			t.Errorf("section %q has commands but no scenario", block.section)
 		}
 	}
