@@ -200,7 +200,7 @@ func (c *Conn) AppendInt8(value int64) {
 }
 
 // AppendText appends a text parameter.
-func (c *Conn) AppendText(value string) {
+func (c *Conn) AppendText(value []byte) {
 	c.Buffer = append(binary.BigEndian.AppendUint32(c.Buffer, uint32(len(value))), value...)
 }
 

@@ -1,6 +1,7 @@
 package target
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -9,7 +10,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// EXECUTE accepts no parameters of its caller, so those of a statement reach an executor as literals. Large parameters, and
+// EXECUTE accepts no parameters of its caller, so those that fetchedarrays.go does not cover reach an executor as literals. Large parameters, and
 // values that a literal cannot carry, pass through a cursor, at the cost of planning the statement each time.
 
 // maxLiteralSize is the size from which printing and parsing literals costs more than planning a statement. It also limits
@@ -22,41 +23,62 @@ BEGIN FETCH source INTO parameters; CLOSE source; EXECUTE %[1]s USING %[2]s; END
 
 // queueConfinedInputs is queueInputs for a statement that runs in the table's executor.
 func (w *Writer) queueConfinedInputs(t *Table, s *shape, sql string, rowCount int) {
-	w.useExecutor(t.executor)
-	var types []pg.OID
-	size := w.getInputSize()
-	var hasInexactLiteral bool // jsonpath_out omits necessary parentheses
-	parameters := make([]string, len(w.inputs))
+	if !w.formatArguments(t, rowCount) {
+		w.queueThroughCursor(t, sql, rowCount)
+		return
+	}
+	w.addToCall(t, s, sql, w.arguments, w.listInputTypes(rowCount)...)
+	w.limitRetainedInputs()
+}
+
+// formatArguments sets w.arguments to the literals of the inputs, and reports whether they have any.
+func (w *Writer) formatArguments(t *Table, rowCount int) bool {
+	if w.getInputSize() > maxLiteralSize {
+		return false
+	}
+	w.arguments = w.arguments[:0]
 	for index := range w.inputs {
 		input := &w.inputs[index]
-		if rowCount == 1 {
-			types = append(types, input.elementType)
+		if index > 0 {
+			w.arguments = append(w.arguments, ',')
 		}
-		hasInexactLiteral = hasInexactLiteral || input.elementType == datum.JSONPathOID
+		if rowCount == 1 && binary.BigEndian.Uint32(input.elements) == nullLength {
+			w.arguments = append(w.arguments, "NULL"...)
+			continue
+		}
+		valueType, data := t.getParameterType(input.elementType), input.elements[4:]
+		if rowCount > 1 {
+			valueType = &schema.Type{Kind: schema.KindArray, Element: valueType}
+			data = append(input.appendArrayHeader(nil, rowCount), input.elements...)
+		}
+		var err error
+		// The text of money depends on lc_monetary, which code can change. The server's error describes a malformed value.
+		if w.literal, err = datum.AppendText(w.literal[:0], valueType, data); err != nil || input.elementType == datum.MoneyOID {
+			return false
+		}
+		w.arguments = append(w.arguments, pg.QuoteLiteral(string(w.literal))...)
+	}
+	return true
+}
+
+// getParameterType returns the type of the values of a parameter.
+func (t *Table) getParameterType(oid pg.OID) *schema.Type {
+	if oid < pg.FirstNormalOID {
+		return &schema.Type{OID: oid, Kind: schema.KindBase}
+	}
+	return t.Source.Columns[t.findParameterColumn(oid)].Type.GetBaseType()
+}
+
+func (w *Writer) queueThroughCursor(t *Table, sql string, rowCount int) {
+	w.useExecutor(t.executor)
+	parameters, fields := make([]string, len(w.inputs)), make([]string, len(w.inputs))
+	for index := range w.inputs {
 		var typeName string
-		input.elementType, typeName = t.getTransportType(input.elementType)
+		w.inputs[index].elementType, typeName = t.getTransportType(w.inputs[index].elementType)
 		if rowCount > 1 {
 			typeName += "[]"
 		}
-		parameters[index] = fmt.Sprintf("$%d::%s", index+1, typeName)
-	}
-	if size > maxLiteralSize || hasInexactLiteral {
-		w.queueThroughCursor(t, sql, parameters, rowCount)
-		return
-	}
-	expression := `'EXECUTE "` + w.Conn.Prepare(sql, types...) + `"'`
-	if len(parameters) > 0 {
-		expression = "pg_catalog.concat(" + expression + ", '(', pg_catalog.array_to_string(ARRAY[pg_catalog.format('%L', " +
-			strings.Join(parameters, "), pg_catalog.format('%L', ") + ")], ','), ')')"
-	}
-	w.joinCall(t, s, size)
-	w.addToCall(expression, rowCount)
-}
-
-func (w *Writer) queueThroughCursor(t *Table, sql string, parameters []string, rowCount int) {
-	fields := make([]string, len(parameters))
-	for index := range parameters {
-		parameters[index] += fmt.Sprint(" AS p", index)
+		parameters[index] = fmt.Sprintf("$%d::%s AS p%d", index+1, typeName, index)
 		fields[index] = fmt.Sprint("parameters.p", index)
 	}
 	w.queueInputs("DECLARE pgfanout_parameters NO SCROLL CURSOR FOR SELECT "+strings.Join(parameters, ", "), rowCount)
@@ -76,18 +98,18 @@ func (t *Table) getTransportType(oid pg.OID) (pg.OID, string) {
 	case datum.Int4OID:
 		return oid, "pg_catalog.int4"
 	}
-	column := t.findParameterColumn(oid)
+	column := &t.Columns[t.findParameterColumn(oid)]
 	if column.columnType.Kind == schema.KindEnum {
 		return datum.TextOID, "pg_catalog.text"
 	}
 	return oid, column.baseType
 }
 
-func (t *Table) findParameterColumn(parameterType pg.OID) *Column {
+func (t *Table) findParameterColumn(parameterType pg.OID) int {
 	for index := range t.Columns {
 		if t.Columns[index].parameterType == parameterType {
-			return &t.Columns[index]
+			return index
 		}
 	}
-	return nil
+	return -1
 }

@@ -49,7 +49,10 @@ func (c *conversionTest) writeOperations(t *testing.T, table *target.Table, oper
 	if c.writer == nil {
 		c.writer = targettest.OpenWriter(t, c.server, "")
 	}
+	c.writer.Conn.Begin()
 	err := c.writer.Write(table, operations, false)
+	c.writer.FinishTransaction()
+	c.writer.Conn.Queue("COMMIT")
 	if err == nil {
 		c.writer.Conn.SendSync()
 		err = c.writer.Conn.Await()

@@ -38,6 +38,9 @@ func LoadWithOwnTypes(t testing.TB, conn *pgx.Conn, name schema.TableName) *Tabl
 	for _, row := range definitions[0].columns {
 		source.Columns = append(source.Columns, schema.Column{Name: row.Name, Type: row.columnType.describeType(), TypeModifier: row.TypeModifier, IsKey: true})
 	}
+	if err = definitions[0].provideWriteExecutors(t.Context(), conn, source); err != nil {
+		t.Fatal(err)
+	}
 	table, err := buildTable(source, definitions[0])
 	if err != nil {
 		t.Fatal(err)

@@ -52,8 +52,10 @@ func (b *builder) getFetchedSource() string {
 
 // queueFetchedArrays is queueConfinedInputs for shape.fetchesArrays.
 func (w *Writer) queueFetchedArrays(t *Table, s *shape, sql string, rowCount int) {
-	w.useExecutor(t.executor)
-	w.joinCall(t, s, w.getInputSize())
+	// A plan can omit the function, and so leave its portal open until the commit.
+	w.arrayPortalCount++
+	portal := "pgfanout_arrays_" + strconv.FormatInt(w.arrayPortalCount, 10)
+	w.addToCall(t, s, sql, []byte("'"+portal+"'"))
 	query := []byte("SELECT ")
 	comment := []byte(" -- types") // prepared statements are identified by their text
 	w.types = w.types[:0]
@@ -65,10 +67,6 @@ func (w *Writer) queueFetchedArrays(t *Table, s *shape, sql string, rowCount int
 		w.types = append(w.types, t.getArrayType(w.inputs[index].elementType))
 		comment = strconv.AppendUint(append(comment, ' '), uint64(w.types[index]), 10)
 	}
-	// A plan can omit the function, and so leave its portal open until the commit.
-	w.arrayPortalCount++
-	portal := "pgfanout_arrays_" + strconv.FormatInt(w.arrayPortalCount, 10)
-	w.call.commands += `EXECUTE "` + w.Conn.Prepare(sql) + `"('` + portal + `');`
 	w.Conn.StartPortal(portal, string(append(query, comment...)), len(w.inputs), w.types...)
 	w.appendInputs(rowCount)
 	w.Conn.FinishPortal()
@@ -86,5 +84,5 @@ func (t *Table) getArrayType(elementType pg.OID) pg.OID {
 	case datum.Int4OID:
 		return datum.Int4ArrayOID
 	}
-	return t.findParameterColumn(elementType).arrayType
+	return t.Columns[t.findParameterColumn(elementType)].arrayType
 }

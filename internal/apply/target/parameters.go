@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	nullLength = 0xffffffff
+	nullLength      = 0xffffffff
+	arrayHeaderSize = 20
 	// maxRetainedInputSize bounds the sum of the parameter buffers that a Writer keeps between statements.
 	// It exceeds the size of a batch, because regrowing a buffer allocates five times its size.
 	maxRetainedInputSize = 2 << 20
@@ -32,6 +33,14 @@ func (i *input) getSize() int {
 		size += referenced.Size
 	}
 	return size
+}
+
+// appendArrayHeader appends the number of dimensions, the NULL flag, the element type, and the size and lower bound of the dimension.
+func (i *input) appendArrayHeader(dst []byte, rowCount int) []byte {
+	for _, word := range [arrayHeaderSize / 4]uint32{1, 1, uint32(i.elementType), uint32(rowCount), 1} {
+		dst = binary.BigEndian.AppendUint32(dst, word)
+	}
+	return dst
 }
 
 func (i *input) appendInt4(value int32) {
@@ -191,10 +200,7 @@ func (w *Writer) appendInputs(rowCount int) {
 	for index := range w.inputs {
 		input := &w.inputs[index]
 		if rowCount > 1 {
-			// Length; dimensions, NULL flag, element type; size and lower bound of the dimension.
-			for _, word := range [...]uint32{uint32(20 + input.getSize()), 1, 1, uint32(input.elementType), uint32(rowCount), 1} {
-				conn.Buffer = binary.BigEndian.AppendUint32(conn.Buffer, word)
-			}
+			conn.Buffer = input.appendArrayHeader(binary.BigEndian.AppendUint32(conn.Buffer, uint32(arrayHeaderSize+input.getSize())), rowCount)
 		}
 		conn.AppendBytes(input.elements, input.references...)
 		input.references = nil

@@ -53,8 +53,9 @@ type Writer struct {
 	hintedTIDs  []hint.TID
 	report      tidReport
 
-	call             executorCall
-	arrayPortalCount int64
+	call               executorCall
+	arrayPortalCount   int64
+	arguments, literal []byte // see formatArguments
 
 	// The state of the current transaction.
 	maxTimeOffset       int32

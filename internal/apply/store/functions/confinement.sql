@@ -126,22 +126,6 @@ BEGIN
     END IF;
 END $$;
 
--- Returns the commands of the cursors pgfanout_1 to pgfanout_N, and closes them; see target/executorcall.go.
-CREATE OR REPLACE FUNCTION pgfanout.collect_commands(cursor_count bigint) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-    source pg_catalog.refcursor;
-    command pg_catalog.text;
-    commands pg_catalog.text;
-BEGIN
-    FOR number IN 1..cursor_count LOOP
-        source := pg_catalog.concat('pgfanout_', number);
-        FETCH source INTO command;
-        CLOSE source;
-        commands := pg_catalog.concat(commands, command, ';');
-    END LOOP;
-    RETURN commands;
-END $$;
-
 -- Returns the only row of a cursor, and closes it. It runs as the role of an executor; see target/fetchedarrays.go.
 CREATE OR REPLACE FUNCTION pgfanout.fetch_arrays(source pg_catalog.refcursor) RETURNS record LANGUAGE plpgsql AS $$
 DECLARE
