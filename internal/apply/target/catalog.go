@@ -236,27 +236,28 @@ const isInstalledSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_proc WHERE pron
 
 // definition holds the subscriber's catalog rows for one table.
 type definition struct {
-	relation           relationRow
-	columns            []columnRow
-	indexes            []indexRow
-	checks             []checkRow
-	partitions         []partitionRow // only if the table is partitioned
-	triggers           []triggerRow
-	triggerProofs      map[pg.OID]*triggerProof // by function; nil for one without a proof
-	memberFingerprints []fingerprintRow
-	fingerprint        int64            // their sum
-	typeFingerprints   []fingerprintRow // of the composite types that the columns contain
-	partiallyPublished []memberRow
-	guardStatements    []string
-	undecidedLeaves    []memberRow
-	partitionRecordSQL string // "" without undecidedLeaves
-	defaults           []defaultRow
-	ownerCode          []ownerCodeRow
-	controllingRoles   []string             // see executorrole.go
-	nameDescriptions   []nameDescriptionRow // see names.go
-	confinementRole    confinementRole
-	executors          map[executorRole]executor
-	database           databaseRow // read only if canQuery
+	relation            relationRow
+	columns             []columnRow
+	indexes             []indexRow
+	checks              []checkRow
+	partitions          []partitionRow // only if the table is partitioned
+	triggers            []triggerRow
+	triggerProofs       map[pg.OID]*triggerProof // by function; nil for one without a proof
+	memberFingerprints  []fingerprintRow
+	fingerprint         int64            // their sum
+	typeFingerprints    []fingerprintRow // of the composite types that the columns contain
+	partiallyPublished  []memberRow
+	guardStatements     []string
+	undecidedLeaves     []memberRow
+	partitionRecordSQL  string // "" without undecidedLeaves
+	defaults            []defaultRow
+	ownerCode           []ownerCodeRow
+	controllingRoles    []string             // see executorrole.go
+	nameDescriptions    []nameDescriptionRow // see names.go
+	confinementRole     confinementRole
+	executors           map[executorRole]executor
+	executorsByRoleName map[string]executor // shared by the definitions that were read together
+	database            databaseRow         // read only if canQuery
 }
 
 // databaseRow describes the tables that a trigger or default can reach.
@@ -269,8 +270,9 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 	return definitions, readCatalog(ctx, conn, func() error {
 		batch := &pgx.Batch{}
 		batch.Queue("SELECT pg_catalog.set_config('lock_timeout', $1, true)", strconv.FormatInt(lockTimeout.Milliseconds(), 10))
+		executorsByRoleName := map[string]executor{}
 		for index := range names {
-			definitions[index] = &definition{}
+			definitions[index] = &definition{executorsByRoleName: executorsByRoleName}
 		}
 		var isInstalled, hasPartitionRecords, hasNameGuard bool
 		batch.Queue(hasNameGuardSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&hasNameGuard) })

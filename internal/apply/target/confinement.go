@@ -57,7 +57,13 @@ func (d *definition) provideExecutor(ctx context.Context, conn *pgx.Conn, role e
 	if request.roleName == "" {
 		return nil
 	}
-	provided, err := request.loadExecutor(ctx, conn, conn.PgConn().TxStatus() == 'I')
+	provided, isLoaded := d.executorsByRoleName[request.roleName]
+	var err error
+	if !isLoaded || request.creationSQL != "" {
+		if provided, err = request.loadExecutor(ctx, conn, conn.PgConn().TxStatus() == 'I'); err == nil {
+			d.executorsByRoleName[request.roleName] = provided
+		}
+	}
 	if err == nil && role == roleConfinement {
 		err = changePrivileges(ctx, conn, d.confinementRole.GrantSQL)
 	}
