@@ -2,6 +2,7 @@ package apply
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"pgfanout/internal/apply/order"
@@ -62,6 +63,9 @@ func (s *session) continueStream(cause error) (*protocol.Stream, error) {
 	if !isPossible || state.Position.LSN == s.streamStartLSN || state.NeedsCopy() || sessionerror.Classify(cause) != protocol.StateDisconnected {
 		return nil, cause
 	}
+	if reloaded, _ := s.reloadSubscription(); !reloaded.HasPublications(s.subscription.Publications) {
+		return nil, order.NewRestart("the configured publications have changed")
+	}
 	s.statusTracker.RenewSessionID()
 	s.switchRelay()
 	s.streamStartLSN = state.Position.LSN
@@ -73,6 +77,9 @@ func (s *session) continueStream(cause error) (*protocol.Stream, error) {
 	s.hasRelayFailed.Store(false)
 	if err != nil {
 		return nil, order.NewRestart("the next relay requests a rewind")
+	}
+	if !slices.Equal(stream.Info.Switches, state.Switches) {
+		return nil, order.NewRestart("the next relay has other publications")
 	}
 	if err = s.sequencer.AcceptContinuation(stream.Info.ResolvedLSNs); err != nil {
 		return nil, err

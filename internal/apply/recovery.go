@@ -131,6 +131,7 @@ func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *sto
 func newStreamRequest(subscription *config.Subscription, state *order.State, prepares order.Request, sessionID protocol.SessionID) protocol.StreamRequest {
 	request := protocol.StreamRequest{
 		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, SessionID: sessionID,
+		Publications: subscription.Publications, Switches: state.Switches,
 		PreparesToResend: prepares.ResentLSNs, PreparedLSNs: prepares.AwaitedLSNs, SkippedLSNs: prepares.SkippedLSNs, ContendedLSNs: prepares.ContendedLSNs,
 		MarksAllResolved: prepares.MarksAllResolved, KeepsPartitions: subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep,
 	}

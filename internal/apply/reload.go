@@ -18,6 +18,7 @@ func (a *applier) reloadSubscription() (next *config.Subscription, hasChangedRet
 		return current, false
 	}
 	next = new(*current)
+	next.Publications = configured.Publications // they take effect only if a relay has them too
 	next.IgnoredLogicalSlots = configured.IgnoredLogicalSlots
 	if !a.initialSubscription.KeepsPartitions() && configured.RemovedPartitions != "" {
 		next.RemovedPartitions = configured.RemovedPartitions

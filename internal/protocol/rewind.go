@@ -28,6 +28,7 @@ func (r ErasedRange) MayContain(lsn pg.LSN) bool { return r.ForkLSN < lsn && lsn
 // RewindRequest describes a subscriber whose position is erased.
 type RewindRequest struct {
 	PositionRequest
+	Switches []entry.SwitchID `json:"switches,omitzero"` // as in StreamRequest
 	// CopyLSN is the position of its latest copy, and SkipLSN the highest LSN that it has skipped.
 	CopyLSN pg.LSN `json:"copy_lsn"`
 	SkipLSN pg.LSN `json:"skip_lsn"`

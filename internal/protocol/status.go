@@ -104,6 +104,8 @@ type SlotStatus struct {
 	Generation   Generation `json:"generation"`
 	Publications []string   `json:"publications"`
 	IsTwoPhase   bool       `json:"two_phase"`
+	// SwitchLSN is the position from which the slot delivers Publications, or 0.
+	SwitchLSN pg.LSN `json:"switch_lsn,omitzero"`
 	// IsConfigured is false for a slot whose subscription is absent from the relay's configuration.
 	IsConfigured bool `json:"configured"`
 	// State is StateLost for a lost slot, the state in Report if that is recent, and otherwise

@@ -73,6 +73,10 @@ type StreamRequest struct {
 	// Position is the stored position. The stream starts with the first entry that ends after it.
 	Position      pg.Position   `json:"position"`
 	FollowedEpoch FollowedEpoch `json:"followed_epoch,omitzero"`
+	// Publications are those of the applier's configuration. They only confirm a change in the relay's.
+	Publications []string `json:"publications,omitzero"`
+	// Switches is the last StreamInfo.Switches that the subscriber has stored.
+	Switches []entry.SwitchID `json:"switches,omitzero"`
 	// SessionID is repeated in the reports that descend from Position.
 	SessionID SessionID `json:"session_id,string"`
 	// PreparesToResend lists Prepare entries below Position that the relay sends before all others.
@@ -107,6 +111,8 @@ type StreamInfo struct {
 	IsTwoPhase bool        `json:"two_phase"`
 	// FollowedEpoch replaces that of the request.
 	FollowedEpoch FollowedEpoch `json:"followed_epoch,omitzero"`
+	// Switches lists the slot's changes of publications. The applier must store them before it applies an entry.
+	Switches []entry.SwitchID `json:"switches,omitzero"`
 	// ResolvedLSNs lists those of StreamRequest.ContendedLSNs whose verdicts are in the change log.
 	ResolvedLSNs []pg.LSN `json:"resolved_lsns,omitzero"`
 	// ReleasedLSN is the position below which the slot has given up its Prepare entries at a limit.

@@ -62,7 +62,9 @@ func selectPublications(state *schema.State, publications []string) ([]*schema.P
 	var errs []error
 	for _, name := range publications {
 		index := slices.IndexFunc(state.Publications, func(p schema.Publication) bool { return p.Name == name })
-		if index < 0 {
+		if index < 0 && isAlias(name) {
+			continue
+		} else if index < 0 {
 			errs = append(errs, failure.New(failure.CodeMissingPublication, "publication %s does not exist", pg.QuoteIdentifier(name)))
 			continue
 		}

@@ -24,13 +24,16 @@ const notLostFormat = "not lost; rewound from %d; released to %d"
 // consumerSeparator precedes slot.Slot.Consumer, as JSON, at the end of that text.
 const consumerSeparator = "; consumer "
 
-// encodeSlot stores AnchorLSN, RewoundLSN, ReleasedLSN and Consumer in the columns that only a lost slot needs. A new column
+// switchSeparator precedes slot.Slot.Switches, as JSON, at the end of the column, also in a lost slot.
+const switchSeparator = "\nswitches "
+
+// encodeSlot stores AnchorLSN, RewoundLSN, ReleasedLSN, Switches and Consumer in the columns that only a lost slot needs. A new column
 // would stop every built-in subscription to FOR ALL TABLES, whose copy of the table lacks it.
 func encodeSlot(current slot.Slot) slot.Slot {
 	if current.State != slot.StateLost {
 		current.LostLSN = current.AnchorLSN
 		hasConsumer := current.Consumer != slot.ConsumerState{}
-		if current.RewoundLSN != 0 || current.ReleasedLSN != 0 || hasConsumer {
+		if current.RewoundLSN != 0 || current.ReleasedLSN != 0 || hasConsumer || len(current.Switches) > 0 {
 			current.LostReason = fmt.Sprintf(notLostFormat, current.RewoundLSN, current.ReleasedLSN)
 		}
 		if hasConsumer {
@@ -38,11 +41,19 @@ func encodeSlot(current slot.Slot) slot.Slot {
 			current.LostReason += consumerSeparator + string(text)
 		}
 	}
+	if len(current.Switches) > 0 {
+		text, _ := json.Marshal(current.Switches) // likewise
+		current.LostReason += switchSeparator + string(text)
+	}
 	return current
 }
 
 // decodeSlot reverses encodeSlot.
 func decodeSlot(stored *slot.Slot) (err error) {
+	// The reason of a lost slot can quote any text.
+	if index := strings.LastIndex(stored.LostReason, switchSeparator); index >= 0 && json.Unmarshal([]byte(stored.LostReason[index+len(switchSeparator):]), &stored.Switches) == nil {
+		stored.LostReason = stored.LostReason[:index]
+	}
 	if stored.State == slot.StateLost {
 		return nil
 	}

@@ -78,21 +78,21 @@ func (o operation) checkAdmission(ctx context.Context, request protocol.Position
 }
 
 func (o operation) listTargets(ctx context.Context, request protocol.TargetsRequest) ([]protocol.TableName, error) {
-	return stream.ListTargets(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN, request.ColumnNames...)
+	return stream.ListTargets(ctx, o.log, o.getPublicationsAt(request.LSN), o.subscription.KeepsPartitions(), request.LSN, request.ColumnNames...)
 }
 
 func (o operation) describeRoots(ctx context.Context, request protocol.TargetsRequest) (entry.Message, error) {
-	return stream.DescribeRoots(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN)
+	return stream.DescribeRoots(ctx, o.log, o.getPublicationsAt(request.LSN), o.subscription.KeepsPartitions(), request.LSN)
 }
 
 func (o operation) describeBaseline(ctx context.Context, request protocol.TargetsRequest) (entry.Message, error) {
 	if request.SelectsColumns {
-		return stream.DescribeColumns(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN, request.Offset)
+		return stream.DescribeColumns(ctx, o.log, o.getPublicationsAt(request.LSN), o.subscription.KeepsPartitions(), request.LSN, request.Offset)
 	}
 	if request.SelectsLinks {
-		return stream.DescribeLinks(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN, request.Offset)
+		return stream.DescribeLinks(ctx, o.log, o.getPublicationsAt(request.LSN), o.subscription.KeepsPartitions(), request.LSN, request.Offset)
 	}
-	return stream.DescribeBaseline(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN, request.Offset)
+	return stream.DescribeBaseline(ctx, o.log, o.getPublicationsAt(request.LSN), o.subscription.KeepsPartitions(), request.LSN, request.Offset)
 }
 
 // renameScanDuration keeps each request for the renames in a long backlog within the client's timeout.
@@ -102,7 +102,7 @@ func (o operation) listRenames(ctx context.Context, request protocol.RenamesRequ
 	if o.log.GetEnd().LSN < request.EndLSN {
 		return protocol.Renames{}, o.newBehindError(o.log, request.EndLSN)
 	}
-	return stream.ListRenames(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request, time.Now().Add(renameScanDuration))
+	return stream.ListRenames(ctx, o.log, o.getPublicationsAt(request.LSN), o.subscription.KeepsPartitions(), request, time.Now().Add(renameScanDuration))
 }
 
 func (o operation) readOrigins(ctx context.Context, _ protocol.SlotRequest) ([]protocol.TableOrigins, error) {

@@ -193,6 +193,13 @@ func (s *subscriptionStream) findSharedLSN() (pg.LSN, error) {
 	if s.slots.GetIncarnation() == metadata.Incarnation && current.AnchorLSN == anchor.LSN {
 		sharedLSN = max(sharedLSN, current.ConfirmedLSN)
 	}
+	// The entry of a switch is no anchor. The subscriber has applied it, and the slot shows that this history has it.
+	if switchLSN := s.definition.FindSwitchEndLSN(position.LSN); switchLSN > sharedLSN {
+		if s.slots.GetIncarnation() != metadata.Incarnation || !current.HasSameDefinition(s.definition) {
+			return 0, s.health.newNotReadyError()
+		}
+		sharedLSN = switchLSN
+	}
 	return min(sharedLSN, position.LSN), nil
 }
 

@@ -33,11 +33,18 @@ func (o operation) rewindSlot(ctx context.Context, request protocol.RewindReques
 	case err == nil && anchor.LSN > o.log.GetFloor():
 		return plan, errors.New("the publisher has all of the subscriber's transactions")
 	}
-	position, err := o.findSharedPosition(ctx, request.Position)
+	if _, err = o.slots.ReadSlots(ctx); err != nil {
+		return plan, err
+	}
+	definition := o.slots.GetSlot(name)
+	if definition.CheckSwitches(request.Switches, request.Position.LSN) != nil && definition.Generation != 0 {
+		return plan, errors.New("the failover has erased a change of the subscription's publications")
+	}
+	position, err := o.findSharedPosition(ctx, request.Position, definition.FindSwitchEndLSN(anchor.LSN))
 	if err != nil {
 		return plan, err
 	}
-	sender, err := subscriber.buildOptions()
+	sender, err := subscriber.buildOptionsFor(definition)
 	if err != nil {
 		return plan, err
 	}
@@ -51,14 +58,12 @@ func (o operation) rewindSlot(ctx context.Context, request protocol.RewindReques
 		switch {
 		case !o.isCurrent(o.log):
 			return current, o.health.newNotReadyError()
+		case !current.HasSameDefinition(definition):
+			return current, errors.New("the slot has changed meanwhile")
 		case oldestLSN < floor:
 			return current, fmt.Errorf("the change log starts at %s, but the subscriber needs it from %s", floor, oldestLSN)
 		}
-		next, err := current.Rewind(int64(request.Generation), floor, oldestLSN, position)
-		if err != nil {
-			return current, err
-		}
-		return next, checkDefinition(current, o.subscription)
+		return current.Rewind(int64(request.Generation), floor, oldestLSN, position)
 	})
 	if err == nil {
 		o.slots.DiscardReport(name)
@@ -68,8 +73,8 @@ func (o operation) rewindSlot(ctx context.Context, request protocol.RewindReques
 	return plan, err
 }
 
-// findSharedPosition returns protocol.RewindPlan.Position.
-func (o operation) findSharedPosition(ctx context.Context, erased pg.Position) (shared pg.Position, err error) {
+// findSharedPosition returns protocol.RewindPlan.Position. Both histories are known to have minLSN.
+func (o operation) findSharedPosition(ctx context.Context, erased pg.Position, minLSN pg.LSN) (shared pg.Position, err error) {
 	anchor := erased.GetAnchor()
 	erasedLog, err := o.store.ErasedLogs.FindLog(ctx, anchor)
 	if err != nil {
@@ -80,7 +85,7 @@ func (o operation) findSharedPosition(ctx context.Context, erased pg.Position) (
 	if err != nil {
 		return shared, err
 	}
-	if lsn >= anchor.LSN || lsn > erased.LSN {
+	if lsn = max(lsn, minLSN); lsn >= anchor.LSN || lsn > erased.LSN {
 		return shared, errors.New("the publisher has all transactions up to the subscriber's position")
 	}
 	shared = pg.Position{SystemID: erased.SystemID, Timeline: o.store.GetMetadata().History.FindTimeline(lsn - 1), LSN: lsn}

@@ -9,6 +9,7 @@ import (
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/stream"
 )
 
 // maxReportAge is the age of the last report above which a subscription is disconnected.
@@ -126,7 +127,7 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 		IsTwoPhase: current.IsTwoPhase, IsConfigured: current.IsConfigured(r.config.getConfig()), State: protocol.StateDisconnected,
 		RestartLSN: current.RestartLSN, ConfirmedLSN: current.ConfirmedLSN, AppliedLSN: current.ConfirmedLSN,
 		RemainingLagBytes: local.MaxSlotLag, RemainingLogBytes: local.MaxLogSize, LostReason: current.LostReason, LostLSN: current.LostLSN,
-		CanRewind: configErr == nil && canRewind(current, local),
+		SwitchLSN: current.FindSwitchEndLSN(stream.NoLimit), CanRewind: configErr == nil && canRewind(current, local),
 		HasStream: r.streams.hasAdmittedStream(current) || r.consumers.IsSlotHeld(current.Name),
 	}
 	// An applier reports generation 0 until it has a position.

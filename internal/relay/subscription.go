@@ -15,7 +15,6 @@ import (
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/copysource"
 	"pgfanout/internal/relay/peers"
@@ -36,6 +35,7 @@ type subscriptionStream struct {
 	request      protocol.StreamRequest
 	log          *changelog.Log
 	generation   int64
+	definition   slot.Slot // the argument of buildOptionsFor
 }
 
 // waitForLog returns the log, or nil if it is still closed after startTimeout. The wait prevents
@@ -71,6 +71,12 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 	if opened.log == nil {
 		return s.health.newNotReadyError()
 	}
+	if opened.generation != 0 {
+		if err := opened.followPublications(ctx); err != nil {
+			return opened.HandleLogError(ctx, err)
+		}
+		subscription = opened.subscription
+	}
 	options, err := opened.buildOptions()
 	options.Send, options.Previews = output.SendMessages, &stream.PreviewHistory{}
 	if err == nil {
@@ -98,7 +104,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 			Encoding: opened.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase, Anchor: opened.findMissingAnchor(ctx),
 			ResolvedLSNs: slices.DeleteFunc(request.ContendedLSNs, func(lsn pg.LSN) bool { return !opened.log.HasVerdict(lsn) }),
 			ReleasedLSN:  getReleasedLSN(s.slots.GetSlot(subscription.Name)), FollowedEpoch: opened.getFollowedEpoch(),
-			KeepaliveDelay: getKeepaliveDelay(len(s.config.getConfig().Subscriptions)),
+			KeepaliveDelay: getKeepaliveDelay(len(s.config.getConfig().Subscriptions)), Switches: opened.definition.ListSwitchIDs(),
 		})
 	}
 	if err == nil {
@@ -115,14 +121,21 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 }
 
 func (s *subscriptionStream) buildOptions() (stream.Sender, error) {
+	if s.request.Generation == 0 {
+		return s.buildOptionsFor(slot.Slot{Publications: s.subscription.Publications})
+	}
+	return s.buildOptionsFor(s.slots.GetSlot(s.subscription.Name))
+}
+
+// buildOptionsFor takes the publications from definition.
+func (s *subscriptionStream) buildOptionsFor(definition slot.Slot) (stream.Sender, error) {
+	s.definition = definition
 	options := stream.Sender{
 		Log: s.log, Relay: s, Router: &s.router, ToastValues: s.toastValues, Logger: s.logger.With("subscription", s.subscription.Name),
 		IsTwoPhase: s.subscription.IsTwoPhase(), OnCorruption: s.health.recordCorruption, ErasedLogs: s.store.ErasedLogs,
 	}
-	var err error
-	options.Publications, err = publication.EncodeNames(s.log.GetState(), s.subscription.Publications)
-	if err != nil {
-		return options, protocol.NewError(protocol.CodeBlocked, "%v", err)
+	if err := s.setPublications(&options, definition); err != nil {
+		return options, err
 	}
 	options.Staged = s.request.Staged
 	options.KeepsPartitions = s.request.KeepsPartitions
@@ -166,10 +179,15 @@ func (s *subscriptionStream) createSlot(ctx context.Context) error {
 
 // checkSubscriber returns nil if the subscriber's rows are those of its slot at the request's position.
 func (s *subscriptionStream) checkSubscriber(ctx context.Context, options stream.Sender) error {
-	name := s.subscription.Name
-	if err := checkDefinition(s.slots.GetSlot(name), s.subscription); err != nil {
+	if err := checkDefinition(s.definition, s.subscription); err != nil {
 		return err
 	}
+	return s.checkHistory(ctx, options)
+}
+
+// checkHistory is checkSubscriber without the configuration.
+func (s *subscriptionStream) checkHistory(ctx context.Context, options stream.Sender) error {
+	name := s.subscription.Name
 	if actual, expected := s.request.Position.SystemID, s.log.GetEnd().SystemID; actual != expected {
 		return &slot.LostError{Name: name, Reason: fmt.Sprintf("the subscriber replicated system identifier %d, expected %d", actual, expected)}
 	}

@@ -17,8 +17,9 @@ const mistakenPublicationSQL = `DROP PUBLICATION IF EXISTS mistaken;
 	CREATE PUBLICATION mistaken FOR TABLE history.account WHERE (region = 1 AND id % 3 = 0), history.counter WHERE (1 / (region - region) = 0)`
 
 var (
-	mistakenStopPattern = regexp.MustCompile("division by zero")
-	duplicateKeyPattern = regexp.MustCompile("several published rows have the same")
+	mistakenStopPattern   = regexp.MustCompile("division by zero")
+	differentFilesPattern = regexp.MustCompile("the applier's file has")
+	duplicateKeyPattern   = regexp.MustCompile("several published rows have the same")
 )
 
 // configureSubscription changes a subscription in every daemon's configuration.
@@ -62,6 +63,49 @@ func (a *actor) correctPublications() error {
 		return err
 	}
 	return a.waitUntil(a.ctx, func(ctx context.Context) error { return a.execOnPublisher(ctx, "DROP PUBLICATION IF EXISTS mistaken") })
+}
+
+// switchPublications adds a publication to the configuration of a subscription until its table is copied and streaming, and then removes it.
+func (a *actor) switchPublications() error {
+	index := a.random.IntN(len(a.Subscribers))
+	subscriber, name := a.Subscribers[index], fmt.Sprint("switched_", a.random.Int32())
+	a.logf("  %s: %s", a.name, subscriber.Name)
+	a.permittedStops[index] = differentFilesPattern // the files are written one after another
+	commitChange := func(sql string) error {
+		_, err := a.commitChange(history.Change{SQL: "DO $$ BEGIN " + strings.ReplaceAll(sql, "$name", name) + "; END $$"})
+		return err
+	}
+	requireRowCount := func(expected int) error {
+		return a.waitUntil(a.ctx, func(ctx context.Context) error {
+			if err := a.tryWait(ctx, index); err != nil {
+				return err
+			}
+			actual, err := topology.QueryValue[int](ctx, subscriber.GetDSN(), "SELECT count(*) FROM public."+name)
+			if err == nil && actual != expected {
+				err = fmt.Errorf("%w: row count of %s on %s: expected %d, actual %d", errFatal, name, subscriber.Name, expected, actual)
+			}
+			return err
+		})
+	}
+	setPublications := func(added ...string) error {
+		for _, view := range a.views {
+			view.Subscribers[index].Publications = append(a.subscriptions[index].listPublications(), added...)
+		}
+		return a.writeConfigs()
+	}
+	const insertSQL = "INSERT INTO public.$name SELECT count(*) + generate_series(1, 1000) FROM public.$name"
+	err := errors.Join(a.execDurably(subscriber, "CREATE TABLE IF NOT EXISTS public."+name+" (id int PRIMARY KEY)"),
+		commitChange("CREATE TABLE public.$name (id int PRIMARY KEY); CREATE PUBLICATION $name FOR TABLE public.$name, history.conflict; "+insertSQL))
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(setPublications(name), commitChange(insertSQL), a.interruptCopy(index), commitChange(insertSQL), requireRowCount(3000)); err != nil {
+		return err
+	}
+	if err = errors.Join(setPublications(), requireRowCount(3000), commitChange(insertSQL), requireRowCount(3000)); err != nil {
+		return err
+	}
+	return commitChange("DROP PUBLICATION $name; DROP TABLE public.$name")
 }
 
 // exceedNarrowKey widens a filter until the rows violate a key that only the subscriber has. The subscription

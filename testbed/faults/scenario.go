@@ -18,6 +18,7 @@ var scenarioInjections = []injection{
 	{"copy-table", 8, func(a *actor) error { return a.requireNoHarm(a.copyTable) }},
 	{"add-swapped-subscription", 2, (*actor).addSwappedSubscription},
 	{"correct-publications", 2, (*actor).correctPublications},
+	{"switch-publications", 3, (*actor).switchPublications},
 	{"exceed-narrow-key", 2, (*actor).exceedNarrowKey},
 	{"widen-slice", 3, (*actor).widenSlice},
 	{"remove-partition", 1, (*actor).removePartition},

@@ -34,6 +34,7 @@ func (m *Maintenance) NewRewindRequest(ctx context.Context, name string) (reques
 		return request, err
 	}
 	request.PositionRequest = protocol.PositionRequest{SlotRequest: protocol.SlotRequest{Subscription: name}, Generation: m.State.Generation, Position: m.State.Position}
+	request.Switches = m.State.Switches
 	request.CopyLSN, request.SkipLSN, err = m.Store.ReadLastCopyAndSkip(ctx)
 	return request, err
 }

@@ -432,6 +432,6 @@ func (w *copyWriter) finishCopy() error {
 	w.Store.ID.QueueFormerColumnRemoval(w.writer.Conn)
 	w.queueTablePositions()
 	w.Store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)
-	w.sequencer.SetSettings(order.Settings{Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase})
+	w.sequencer.SetSettings(order.Settings{Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase, Switches: w.info.Switches})
 	return nil
 }

@@ -36,6 +36,8 @@ type Settings struct {
 	Preempted  []pg.LSN
 	Skipped    []SkippedPrepare
 	CopyTables []entry.PendingCopy
+	// Switches has the changes of publications that a relay has announced. The subscriber has applied those below its position.
+	Switches []entry.SwitchID
 	// RewoundTables is empty unless the stream is paused for the copy of a rewind.
 	RewoundTables []entry.RewoundTable
 }

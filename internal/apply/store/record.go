@@ -58,7 +58,7 @@ func getSettingsForm(settings *order.Settings) settingsForm {
 	switch {
 	case settings == nil:
 		return settingsAbsent
-	case len(settings.RewoundTables) > 0:
+	case len(settings.RewoundTables)+len(settings.Switches) > 0:
 		return settingsExtended
 	default:
 		return settingsPlain
@@ -66,12 +66,18 @@ func getSettingsForm(settings *order.Settings) settingsForm {
 }
 
 func appendExtendedSettings(dst []byte, settings *order.Settings) []byte {
+	dst = codec.AppendList(dst, settings.Switches, func(dst []byte, id entry.SwitchID) []byte {
+		return codec.AppendInteger(codec.AppendInteger(dst, id.LSN), id.Time)
+	})
 	return codec.AppendList(dst, settings.RewoundTables, func(dst []byte, table entry.RewoundTable) []byte {
 		return codec.AppendInteger(codec.AppendAnchor(schema.AppendTableName(dst, table.Table), table.Anchor), table.Method)
 	})
 }
 
 func readExtendedSettings(r *codec.Reader, settings *order.Settings) {
+	settings.Switches = codec.ReadList(r, func(r *codec.Reader) entry.SwitchID {
+		return entry.SwitchID{LSN: codec.ReadInteger[pg.LSN](r), Time: codec.ReadInteger[pg.Timestamp](r)}
+	})
 	settings.RewoundTables = codec.ReadList(r, func(r *codec.Reader) entry.RewoundTable {
 		return entry.RewoundTable{Table: schema.ReadTableName(r), Anchor: r.ReadAnchor(), Method: codec.ReadInteger[entry.RewindMethod](r)}
 	})

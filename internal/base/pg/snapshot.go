@@ -38,6 +38,10 @@ func (s Snapshot) HasEnded(xid XID) bool {
 	if xid == 0 { // of a nontransactional message
 		return true
 	}
+	const firstNormalXID = 3 // the lower ones precede all others, also after a wraparound
+	if xid < firstNormalXID {
+		return true
+	}
 	if !xid.Precedes(s.Xmax) {
 		return false
 	}

@@ -169,6 +169,9 @@ func (c *Collector) findPending(report *Report, expected waitPosition) (worst *W
 		if cause == nil && !configured.HasPublications(subscription.view.Publications) {
 			cause = fmt.Errorf("the slot has publications = %q, but this configuration file has %q", subscription.view.Publications, configured.Publications)
 		}
+		if cause == nil && subscription.ConfirmedLSN < subscription.view.SwitchLSN {
+			cause = fmt.Errorf("the publications change at LSN %s, but confirmed_lsn is %s", subscription.view.SwitchLSN, subscription.ConfirmedLSN)
+		}
 		if cause != nil && (worst == nil || subscription.GetHealth() > worst.Subscription.GetHealth()) {
 			worst = &WaitError{Subscription: subscription, Cause: cause}
 		}

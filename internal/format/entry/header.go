@@ -58,6 +58,15 @@ const AnnouncementXID pg.XID = 2
 // MajorUpgradeXID is the XID of the Commit entries that join the schemas before and after pg_upgrade of the publisher. Every relay has them.
 const MajorUpgradeXID pg.XID = 1
 
+// SwitchXID is the XID of the Commit entry with which one subscription's stream changes its publications. No log has that entry.
+const SwitchXID = AnnouncementXID
+
+// SwitchID identifies such an entry.
+type SwitchID struct {
+	LSN  pg.LSN       `json:"lsn"`
+	Time pg.Timestamp `json:"time,string"`
+}
+
 // IsVerdict reports whether the entry commits or rolls back a prepared transaction.
 func (h *Header) IsVerdict() bool { return h.Kind == CommitPrepared || h.Kind == RollbackPrepared }
 
@@ -72,7 +81,7 @@ func (h *Header) GetAnchor() pg.Anchor {
 // GetEndPosition returns the position of a subscriber that was at previous and has applied the entry.
 func (h *Header) GetEndPosition(previous pg.Position) pg.Position {
 	next := pg.Position{SystemID: previous.SystemID, Timeline: h.Timeline, LSN: h.EndLSN, Anchor: h.GetAnchor()}
-	if h.Kind == Heartbeat {
+	if h.Kind == Heartbeat || h.Kind == Commit && h.XID == SwitchXID && h.EndLSN == h.LSN+1 {
 		next.Anchor = previous.GetAnchor()
 	}
 	return next

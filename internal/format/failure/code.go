@@ -30,6 +30,7 @@ const (
 const (
 	CodeSlotLost           Code = "slot_lost"
 	CodeSlotDefinition     Code = "slot_definition"
+	CodePublicationChange  Code = "publication_change"
 	CodeFormatMismatch     Code = "format_mismatch"
 	CodeRepeatedError      Code = "repeated_error"
 	CodeSynchronousStandby Code = "synchronous_standby"

@@ -51,6 +51,7 @@ var remedies = map[Code]remedy{
 
 	CodeSlotLost:           {command: commandResync},
 	CodeSlotDefinition:     {"restore the configuration if the change was a mistake; if it was intended", commandResync},
+	CodePublicationChange:  {advice: "correct that, or restore the configuration; the subscription then continues by itself"},
 	CodeRepeatedError:      {"read the logs of the relay and of both servers", commandCheck},
 	CodeSynchronousStandby: {advice: "start the standby, or remove it from synchronous_standby_names"},
 	CodeDisconnected:       {command: commandApply},

@@ -26,7 +26,7 @@ func (s Slot) Rewind(generation int64, floor, oldestLSN pg.LSN, position pg.Posi
 		return s, errors.New("the subscriber's slot was dropped or replaced, or a failover or a restore of the publisher erased its creation")
 	}
 	return Slot{
-		Name: s.Name, Generation: generation + 1, Publications: s.Publications, IsTwoPhase: s.IsTwoPhase, State: StateActive,
+		Name: s.Name, Generation: generation + 1, Publications: s.Publications, Switches: s.Switches, IsTwoPhase: s.IsTwoPhase, State: StateActive,
 		RestartLSN: max(min(s.RestartLSN, oldestLSN), floor), ConfirmedLSN: position.LSN, AnchorLSN: position.Anchor.LSN,
 	}, nil
 }

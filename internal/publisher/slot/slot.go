@@ -51,6 +51,8 @@ type Slot struct {
 	ReleasedLSN pg.LSN `json:"released_lsn"`
 	LostReason  string `json:"lost_reason"`
 	LostLSN     pg.LSN `json:"lost_lsn"`
+	// Switches has the latest changes of Publications, in ascending order.
+	Switches []Switch `json:"switches,omitzero"`
 	// Consumer is zero in a subscription's slot, and in a lost slot.
 	Consumer ConsumerState `json:"consumer,omitzero"`
 }
@@ -164,7 +166,12 @@ func (s Slot) MarkLost(reason string, lsn pg.LSN) Slot {
 // IsEqual compares the fields of which every transition changes at least one.
 func (s Slot) IsEqual(other Slot) bool {
 	return s.HasSameState(other) && s.RestartLSN == other.RestartLSN && s.ConfirmedLSN == other.ConfirmedLSN && s.RewoundLSN == other.RewoundLSN &&
-		s.Consumer == other.Consumer && s.IsTwoPhase == other.IsTwoPhase && slices.Equal(s.Publications, other.Publications)
+		s.Consumer == other.Consumer && s.HasSameDefinition(other)
+}
+
+// HasSameDefinition compares the fields that select a subscriber's entries.
+func (s Slot) HasSameDefinition(other Slot) bool {
+	return s.IsTwoPhase == other.IsTwoPhase && slices.Equal(s.Publications, other.Publications) && slices.Equal(s.ListSwitchIDs(), other.ListSwitchIDs())
 }
 
 // HasSameState compares the name, the generation and the state.

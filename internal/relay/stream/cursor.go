@@ -39,7 +39,8 @@ func (e *GapError) Error() string {
 
 // cursor reads the log up to an exact position and refuses to pass a Gap entry.
 type cursor struct {
-	Reader *changelog.Reader
+	Reader logReader
+	log    logSource
 	unread []byte // the rest of the reader's buffer
 	// position is the EndLSN of the last entry that has begun, which is complete unless isInEntry.
 	position  pg.LSN
@@ -48,16 +49,25 @@ type cursor struct {
 }
 
 func OpenCursor(ctx context.Context, log logSource, after pg.LSN) (*cursor, error) {
-	reader, err := log.NewReader(ctx, after)
-	if err != nil {
-		return nil, wrapReadError(after, err)
+	opened := &cursor{log: log}
+	if err := opened.openReader(ctx, after); err != nil {
+		return nil, err
 	}
-	if log.keepsRowBlocks {
+	return opened, nil
+}
+
+// openReader replaces Reader, but does not close it.
+func (c *cursor) openReader(ctx context.Context, after pg.LSN) error {
+	reader, err := c.log.NewReader(ctx, after)
+	if err != nil {
+		return wrapReadError(after, err)
+	}
+	if c.log.keepsRowBlocks {
 		reader.KeepRowBlocks()
 	}
-	opened := &cursor{Reader: reader, position: after}
-	reader.SetLargeBlockHook(opened.largeRow.wrapHook(ctx, log.beginLargeRow))
-	return opened, nil
+	reader.SetLargeBlockHook(c.largeRow.wrapHook(ctx, c.log.beginLargeRow))
+	c.Reader, c.position = logReader{Reader: reader, switches: c.log.switches.skipTo(after)}, after
+	return nil
 }
 
 func wrapReadError(lsn pg.LSN, err error) error {
@@ -75,6 +85,14 @@ func (c *cursor) Close() {
 // read returns the next messages, which are valid until the next call. It returns nil when all
 // entries up to limit have been returned.
 func (c *cursor) read(ctx context.Context, limit pg.LSN) ([]byte, error) {
+	if c.precedesSwitch() {
+		return c.readBeforeSwitch(ctx, limit)
+	}
+	return c.readStored(ctx, limit)
+}
+
+// readStored is read without the subscription's switches.
+func (c *cursor) readStored(ctx context.Context, limit pg.LSN) ([]byte, error) {
 	if !c.isInEntry && c.position >= limit {
 		return nil, nil
 	}

@@ -26,7 +26,7 @@ type EntryReader struct {
 }
 
 func (s *Sender) NewEntryReader(ctx context.Context, output MessageHandler) EntryReader {
-	return EntryReader{ctx: ctx, log: logSource{Log: s.Log}, output: output, toastValues: s.ToastValues, beginLargeRow: s.BeginLargeRow, logger: s.Logger}
+	return EntryReader{ctx: ctx, log: s.getInternalSource(false), output: output, toastValues: s.ToastValues, beginLargeRow: s.BeginLargeRow, logger: s.Logger}
 }
 
 // ConnectFilter completes a filter whose output, which it passes to output, is for an applier.

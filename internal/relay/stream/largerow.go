@@ -16,10 +16,16 @@ type logSource struct {
 	beginLargeRow  LargeRowHook    // may be nil
 	keepsRowBlocks bool            // see changelog.Reader.KeepRowBlocks
 	previews       *PreviewHistory // may be nil
+	switches       switchList
 }
 
 func (s *Sender) GetLogSource() logSource {
-	return logSource{Log: s.Log, beginLargeRow: s.BeginLargeRow}
+	return logSource{Log: s.Log, switches: s.switches, beginLargeRow: s.BeginLargeRow}
+}
+
+// getInternalSource returns the log for a reader whose rows are not sent.
+func (s *Sender) getInternalSource(keepsRowBlocks bool) logSource {
+	return logSource{Log: s.Log, switches: s.switches, keepsRowBlocks: keepsRowBlocks}
 }
 
 // largeRowScope pairs the calls of a LargeRowHook with those of its results.

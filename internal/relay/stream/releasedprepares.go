@@ -26,7 +26,7 @@ func (s *Sender) ListCopyablePrepares(ctx context.Context) (lsns []pg.LSN, err e
 		endLSN = max(endLSN, staged.Snapshot.End.LSN)
 	}
 	hasSchemaChange := false
-	err = ReadRange(ctx, logSource{Log: s.Log, keepsRowBlocks: true}, s.Position, endLSN, NewSelector(func(header *entry.Header) bool {
+	err = ReadRange(ctx, s.getInternalSource(true), s.Position, endLSN, NewSelector(func(header *entry.Header) bool {
 		if _, isResent := slices.BinarySearch(s.PreparesToResend, header.PrepareLSN); isResent && header.IsVerdict() {
 			lsns = append(lsns, header.PrepareLSN)
 		}

@@ -70,7 +70,7 @@ func (f *logFollower) followLog(ctx context.Context) error {
 		if err := f.guard.checkPosition(ctx, f.filter, f.source.position); err != nil {
 			return err
 		}
-		if f.router == nil {
+		if f.router == nil || f.source.precedesSwitch() {
 			continue
 		}
 		if err := f.scanBacklog(ctx, scanner); err != nil {

@@ -71,6 +71,8 @@ type Sender struct {
 	SkippedLSNs      []pg.LSN
 	SeparateLeaves   []entry.RemainingLeaf
 	CopyableLSNs     []pg.LSN // the result of ListCopyablePrepares, if the slot has given up a Prepare entry that is needed
+
+	switches switchList // see SetSwitches
 }
 
 // IsPaused reports whether the next entry must be the Copy entry.
@@ -177,7 +179,7 @@ func (s *Sender) ViewState(state *schema.State) *schema.State {
 
 // ReadState returns the subscription's schema after the entries that end at or below lsn.
 func (s *Sender) ReadState(ctx context.Context, lsn pg.LSN) (*schema.State, error) {
-	source, err := OpenCursor(ctx, logSource{Log: s.Log}, lsn)
+	source, err := OpenCursor(ctx, s.getInternalSource(false), lsn)
 	if err != nil {
 		return nil, err
 	}

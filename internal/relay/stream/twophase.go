@@ -33,7 +33,7 @@ func (s *Sender) visitStates(ctx context.Context, startLSN, endLSN pg.LSN, visit
 }
 
 func (s *Sender) visitSelectedStates(ctx context.Context, startLSN, endLSN pg.LSN, visit func(*schema.State), isSelected func(*schema.State, *schema.Change) bool) error {
-	source, err := OpenCursor(ctx, logSource{Log: s.Log, keepsRowBlocks: true}, startLSN)
+	source, err := OpenCursor(ctx, s.getInternalSource(true), startLSN)
 	if err != nil {
 		return err
 	}

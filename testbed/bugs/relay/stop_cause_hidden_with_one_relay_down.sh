@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Promise: I1, K14, K1: a stopped subscription is blocked, and status names the cause within 10 s.
-# Trigger: one of two relays is down, and the other refuses the stream, here because publications was changed without resync.
+# Trigger: one of two relays is down, and the other refuses the stream, here because publications was changed to one that does not exist.
 #   CONTROL=1 keeps both relays running.
-# Expected: blocked with the code slot_definition. Actual: status shows disconnected, with the connection error of the relay that is down.
+# Expected: blocked with the code publication_change. Actual: status shows disconnected, with the connection error of the relay that is down.
 # Cause: every refusal switches the relay (internal/apply/session.go:58, 182), and reports go only to the current relay
 #   (internal/apply/status/relayclient.go). The report of the stop is thus sent to the relay that is down, and that of the connection error to the live one.
 . "$(dirname "$0")/../lib.sh"
 start_servers
-query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t" "CREATE PUBLICATION q FOR TABLE t"
+query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
 print_config 2 "$PUBLISHER_PORT" "$SUBSCRIBER_PORT" >pgfanout.toml
 start_relay relay1; wait_for_relay relay1
 start_relay relay2; wait_for_relay relay2
