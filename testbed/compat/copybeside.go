@@ -13,13 +13,13 @@ func (r *copyRound) copyBesideStream(ctx context.Context) {
 	r.executeSQL(ctx, subscriber, "UPDATE $name SET note = token; DROP TABLE IF EXISTS noted; CREATE TABLE noted AS SELECT token FROM $name")
 	switch {
 	case drawPercent(r.random, 30):
-		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name DROP TABLE $name")
+		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $publication DROP TABLE $name")
 		r.runStep("-- wait for the removal", func() error { return r.top.WaitUntilApplied(ctx) })
 		r.executeSQL(ctx, subscriber, "TRUNCATE $name, noted")
-		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name ADD TABLE $name "+r.filter)
+		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $publication ADD TABLE $name "+r.filter)
 	case r.filter != "" && drawPercent(r.random, 50):
 		r.filter = ""
-		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name SET TABLE $name")
+		r.setFilter(ctx)
 	default:
 		// A later change of a deleted row is a conflict, which pauses the copy.
 		r.executeSQL(ctx, subscriber, chooseItem(r.random, "UPDATE $name SET amount = -1 WHERE token % 7 = 0",

@@ -96,7 +96,7 @@ func (r *copyRound) executeSQL(ctx context.Context, database topology.Database, 
 func (r *copyRound) runCase(ctx context.Context, index int) {
 	name := fmt.Sprintf("case_%d", index)
 	r.random = rand.New(rand.NewPCG(r.seed, uint64(index)+1))
-	r.replacer = strings.NewReplacer("$name", name)
+	r.replacer = strings.NewReplacer("$name", name, "$publication", name)
 	r.log = nil
 	hasRecurringDDL := drawPercent(r.random, 25)
 	r.createTables(ctx, !hasRecurringDDL && drawPercent(r.random, 50))
@@ -112,7 +112,7 @@ func (r *copyRound) runCase(ctx context.Context, index int) {
 			r.replaceRows(ctx)
 		}
 		r.filter = chooseItem(r.random, "", "WHERE (region = 1)", "WHERE (region = 2)", "WHERE (region = 1 OR region = 2)", "WHERE (region <> 1)")
-		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name SET TABLE $name "+r.filter)
+		r.setFilter(ctx)
 		r.changeRows(ctx)
 		if r.hasResync = !r.subscriber.Applier.IsRunning() && drawPercent(r.random, 40); r.hasResync {
 			r.runStep("-- resync", func() error { return r.requestResync(ctx) })
@@ -125,6 +125,22 @@ func (r *copyRound) runCase(ctx context.Context, index int) {
 		r.copyBesideStream(ctx)
 	}
 	r.copyWithSwap(ctx)
+}
+
+// setFilter puts r.filter in force, in the present publication or by a switch to a new one.
+func (r *copyRound) setFilter(ctx context.Context) {
+	if drawPercent(r.random, 60) {
+		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $publication SET TABLE $name "+r.filter)
+		return
+	}
+	name := r.replacer.Replace("$name")
+	publication := fmt.Sprint(name, "_", len(r.log))
+	r.replacer = strings.NewReplacer("$name", name, "$publication", publication)
+	r.executeSQL(ctx, r.top.Publisher, "CREATE PUBLICATION $publication FOR TABLE $name "+r.filter+" WITH (publish_via_partition_root)")
+	r.runStep("-- configure "+publication, func() error {
+		r.subscriber.Publications = []string{publication}
+		return r.top.WriteConfig()
+	})
 }
 
 // createTables can give the subscriber a narrower key than the publisher's, which the rows of several regions may violate.
@@ -231,6 +247,12 @@ func (r *copyRound) changeRows(ctx context.Context) {
 	}
 }
 
+// hasSwitched reports whether the subscriber has the configured publications.
+func (r *copyRound) hasSwitched(ctx context.Context) bool {
+	result, err := r.top.RunCommand(ctx, "wait", "copy", "--timeout", "1s")
+	return err == nil && result.ExitCode == 0
+}
+
 // compareSubscriber follows the remedies for a duplicate key, for a replaced table, and with allowsResync for a copy that committed
 // before the configuration changed. It confirms the pairing of a resync only for unchanged rows, whose notes cannot move.
 func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) error {
@@ -251,7 +273,7 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 			code = failure.CodeCopyRequired
 		}
 		switch {
-		case actual.State == "streaming" && actual.AppliedLSN >= lsn, repairErr != nil:
+		case actual.State == "streaming" && actual.AppliedLSN >= lsn && r.hasSwitched(ctx), repairErr != nil:
 			return nil
 		case isRepaired[code]:
 		case code == failure.CodeSubscriberSchema:
