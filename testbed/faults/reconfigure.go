@@ -88,8 +88,9 @@ func (a *actor) switchPublications() error {
 		})
 	}
 	setPublications := func(added ...string) error {
+		subscriber.Publications = append(a.subscriptions[index].listPublications(), added...)
 		for _, view := range a.views {
-			view.Subscribers[index].Publications = append(a.subscriptions[index].listPublications(), added...)
+			view.Subscribers[index].Publications = subscriber.Publications
 		}
 		return a.writeConfigs()
 	}
