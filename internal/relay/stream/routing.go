@@ -100,7 +100,7 @@ func (f *logFollower) scanBacklog(ctx context.Context, scanner *router.Scanner) 
 		return err
 	}
 	f.output.isActive = true
-	err := scanner.ReadBlocks(ctx, f.source.Reader, func(messages []byte) error {
+	err := scanner.ReadBlocks(ctx, f.source.Reader.Reader, func(messages []byte) error {
 		for f.source.unread = messages; len(f.source.unread) > 0; {
 			messages, err := f.source.read(ctx, NoLimit)
 			if err == nil {
