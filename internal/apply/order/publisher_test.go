@@ -76,7 +76,7 @@ func generateStream(random *rand.Rand, shape streamShape) []*streamEntry {
 	// Only a verdict ends a conflict with a prepared transaction.
 	for count := 20 + random.IntN(200); len(p.entries) < count || shape.hasHiddenConflicts() && len(p.pending) > 0; {
 		lsn := pg.LSN(len(p.entries) + 1)
-		next := &streamEntry{Header: entry.Header{Kind: entry.Heartbeat, Timeline: 1, XID: pg.XID(lsn), LSN: lsn, EndLSN: lsn + 1}}
+		next := &streamEntry{Header: entry.Header{Kind: entry.Heartbeat, Timeline: 1, XID: entry.SwitchXID + 1 + pg.XID(lsn), LSN: lsn, EndLSN: lsn + 1}}
 		switch {
 		case len(p.pending) > 0 && (len(p.entries) >= count || random.Float64() < p.verdictShare):
 			p.generateVerdict(next)
