@@ -34,8 +34,8 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 | Failures | Standby appliers, asynchronous standbys, `restore_command`, `wait_for_lsn`, rolling upgrades, [`upgrade-publisher`](decisions/publisher-upgrade.md#what-remains), the topology with Patroni | `upgrade-publisher` has not run under the history checker, or under Patroni. The Patroni tests are not part of CI. The alerts for standby appliers, standbys and unfinished upgrades have not been seen to fire. |
 | Many subscriptions | Routing by constants, a queue of first copies, `[subscription_defaults]`, `resync --lost`, the summary of `status`, a dashboard | **1,000 real appliers do not start on 32 cores:** about 700 were current, and hundreds kept returning to `disconnected` before any load. That was not profiled. An idle subscription costs about 1.1% of a core and 24 txn/s, against targets of 0.1% and 1. Each applier is still a process of 16 MiB. The backlog of a small slice is no faster. The Dockerfile has not been built. Routing has not run with partitions. |
 | pgoutput | The server, with real clients; [messages, origins, row LSNs and slots in SQL](decisions/pgoutput-annotations.md) | No change-data-capture tool has been run. A logical message has at most 1 MiB. Replica identity `n` is sent as `d`. `pg_logical_slot_get_binary_changes` is absent. The cost of sending empty PREPAREs is not measured. |
-| Structure | [The applier's packages](decisions/apply-packages.md), `relay/copysource`, the renames | Type compatibility, rename detection and the readers of the subscriber's catalog still exist several times. |
-| Manual | README, known issues, P3, `scale.md`, the changelog of 0.3.0 and 0.4.0 | `schema-changes.md` and the partition sections, the entries of 0.2.0 and 0.5.0, and the final check of the whole system. |
+| Structure | [The applier's packages](decisions/apply-packages.md), `relay/copysource`, the renames | Type compatibility and the readers of the subscriber's catalog [still exist several times](decisions/apply-packages.md#what-remains). |
+| Manual | README, known issues, P3, `scale.md`, `schema-changes.md`, the changelog of 0.2.0 to 0.4.0 | The entries of 0.5.0, and the final check of the whole system. |
 
 ## Costs of the new mechanisms
 

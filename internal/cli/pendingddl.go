@@ -45,7 +45,7 @@ func (s sliceSchema) findRename(later sliceSchema) string {
 	}
 	for _, relation := range later.listRelations(false) {
 		current := relation.Table
-		if applied := tablesByOID[current.OID]; applied != tablesByName[current.Name] || applied != nil && hasRenamedColumn(applied, current) {
+		if applied := tablesByOID[current.OID]; applied != tablesByName[current.Name] || applied != nil && hasChangedName(applied, current) {
 			return fmt.Sprintf("table %s or one of its columns has been renamed or replaced", current.Name)
 		}
 	}
@@ -69,15 +69,12 @@ func (s sliceSchema) listTypes() (types []*schema.Type) {
 	return slices.DeleteFunc(types, func(listed *schema.Type) bool { return listed.Kind == schema.KindArray })
 }
 
-func hasRenamedColumn(before, after *schema.Table) bool {
-	for _, earlier := range before.Columns {
-		for _, later := range after.Columns {
-			if (earlier.Number == later.Number) != (earlier.Name == later.Name) {
-				return true
-			}
-		}
-	}
-	return false
+// hasChangedName reports whether a table or one of its columns has been renamed, or a column has been replaced by another of its name.
+func hasChangedName(before, after *schema.Table) bool {
+	return before.HasRename(after) || slices.ContainsFunc(before.Columns, func(column schema.Column) bool {
+		index := after.FindColumn(column.Name)
+		return index >= 0 && after.Columns[index].Number != column.Number
+	})
 }
 
 // hasNewColumn reports whether after has a column that its earlier version lacks.
@@ -107,7 +104,7 @@ func findRestriction(before, after schema.Relation) string {
 	switch {
 	case earlier == nil:
 		return "may have got a constraint"
-	case before.Table.Name != after.Table.Name || hasRenamedColumn(before.Table, after.Table):
+	case hasChangedName(before.Table, after.Table):
 		return "or one of its columns has been renamed"
 	case after.Parent != 0 && (after.Parent != before.Parent || later.PartitionBound != earlier.PartitionBound):
 		return "has been attached"

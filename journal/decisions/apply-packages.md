@@ -32,4 +32,7 @@ The host of the virtual machine was busy during the first run. The medians diffe
 
 - `apply/alter` has 9,400 lines, and is the next package to divide.
 - The three functions on type compatibility were not merged. They answer different questions, so one function would need a mode for each caller.
-- Rename detection and the readers of the subscriber's catalog still exist several times.
+- Four comparisons of column names became `schema.Table.ListRenamedColumns`, and eight copies of the query for a table's descendants became `sqlconn.FormatTreeClause`.
+  `adopt`'s history of names stays, because it follows a name through a range of the log, which two versions of a table cannot show.
+- The four readers of the subscriber's catalog stay. They select different attributes under different locks and privileges, and the batch path's reader must not pay for those of DDL.
+  The SQL functions of the schema `pgfanout` still have their own queries for descendants.

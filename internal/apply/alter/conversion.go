@@ -8,6 +8,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -118,8 +119,7 @@ func isEmptiedByTransaction(change *schema.TableChange) bool {
 }
 
 // ownerRepairSQL selects the statements that give the current role the table $1 and its descendants.
-const ownerRepairSQL = `
-WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+var ownerRepairSQL = sqlconn.FormatTreeClause("$1::oid") + `
 SELECT coalesce(string_agg(format('ALTER TABLE %s.%I OWNER TO %I', relnamespace::regnamespace, relname, current_user), '; '), '')
 FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree)) AND NOT pg_has_role(relowner, 'USAGE')`
 

@@ -62,8 +62,7 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 }
 
 // hasDependentDataSQL reports whether CASCADE would drop, with the tables $1, an inheritance child, or a column or a type that contains their rows.
-const hasDependentDataSQL = `
-WITH RECURSIVE tree (member) AS (SELECT unnest($1::oid[]) UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+var hasDependentDataSQL = sqlconn.FormatTreeClause("unnest($1::oid[])") + `
 SELECT EXISTS (SELECT FROM tree JOIN pg_class ON oid = member WHERE member <> ALL ($1) AND NOT relispartition
 	UNION ALL SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'
 		AND refobjid = ANY (ARRAY(SELECT unnest(ARRAY[oid, typarray]) FROM pg_type WHERE typrelid IN (TABLE tree)))

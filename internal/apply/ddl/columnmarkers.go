@@ -20,10 +20,11 @@ func (t *Table) FindShiftedColumn(version *schema.Table) *Column {
 
 // ListRenamedColumns returns the former names of the columns that change renames.
 func ListRenamedColumns(change *schema.TableChange) (formerNames []string) {
-	for _, after := range change.After.Table.Columns {
-		if before := findEarlierColumn(change, after); before != nil && before.Name != after.Name {
-			formerNames = append(formerNames, before.Name)
-		}
+	if change.Before == nil {
+		return nil
+	}
+	for _, names := range change.Before.Table.ListRenamedColumns(change.After.Table) {
+		formerNames = append(formerNames, names[0])
 	}
 	return formerNames
 }

@@ -36,8 +36,7 @@ type Dependent struct {
 // dependentsSQL selects the objects that depend on the columns $2 of $1 and of its descendants, or on $1 itself if $2 is
 // NULL, each after those that it needs. With $3 it includes constraints and indexes, which ALTER COLUMN TYPE rebuilds,
 // and with $4 the foreign keys that reference the columns.
-const dependentsSQL = `
-WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member),
+var dependentsSQL = sqlconn.FormatTreeClause("$1::oid") + `,
 objects (class, id, number, depth) AS (
 	SELECT 'pg_class'::regclass::oid, attrelid, attnum::int, 0 FROM tree JOIN pg_attribute ON attrelid = member
 	WHERE attname IN (SELECT attname FROM pg_attribute WHERE attrelid = $1 AND attnum = ANY ($2::int2[]))

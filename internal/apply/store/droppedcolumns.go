@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -37,8 +38,7 @@ func (s *Store) ListTablesWithoutSourceDrop(ctx context.Context, rootSQL, column
 }
 
 func (s *Store) listColumnReceivers(ctx context.Context, rootSQL, column string, needsAnyRecord bool) ([]schema.TableName, error) {
-	rows, _ := s.Conn.Query(ctx, `
-		WITH RECURSIVE tree (member) AS (SELECT $2::text::regclass::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member),
+	rows, _ := s.Conn.Query(ctx, sqlconn.FormatTreeClause("$2::text::regclass::oid")+`,
 		columns AS MATERIALIZED (SELECT attrelid, attnum, (attrelid, attnum::int4::oid) IN (
 				SELECT table_oid, source_oid FROM pgfanout.former_columns WHERE table_oid = ANY (ARRAY(TABLE tree)) AND source_attnum = $4) AS is_dropped
 			FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE tree)) AND attname = $3)

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -30,7 +31,7 @@ type RewriteRequest struct{ rewrite, files SourceExpression }
 // ReadRewriteRequest returns the request for rewrite with the present files of table and its descendants. It locks none of them.
 func (s *Store) ReadRewriteRequest(ctx context.Context, table pg.OID, rewrite SourceExpression) (RewriteRequest, error) {
 	var digest pg.OID
-	err := s.Conn.QueryRow(ctx, `WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+	err := s.Conn.QueryRow(ctx, sqlconn.FormatTreeClause("$1::oid")+`
 		SELECT hash_array(array_agg(relfilenode ORDER BY oid) || $2::oid)::oid FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree))`, table, rewrite.OID).Scan(&digest)
 	return RewriteRequest{SourceExpression{-1, rewrite.OID}, SourceExpression{-2, digest}}, err
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -128,7 +129,7 @@ func (id ID) GetTableClaimSQL(name schema.TableName, publisherOID pg.OID) string
 
 // ListRetiredIndexes returns, as SQL, the indexes of table and of its ancestors and partitions that the publisher has dropped. It locks no table.
 func (s *Store) ListRetiredIndexes(ctx context.Context, table pg.OID) (names []string, err error) {
-	err = s.Conn.QueryRow(ctx, `WITH RECURSIVE tree (member) AS (SELECT $2::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+	err = s.Conn.QueryRow(ctx, sqlconn.FormatTreeClause("$2::oid")+`
 		SELECT ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid
 			WHERE indrelid = ANY (ARRAY(TABLE tree UNION SELECT pg_partition_ancestors($2::oid)::oid)) AND NOT relispartition
 				AND `+isRetiredIndexSQL+` ORDER BY 1)`, s.ID, table).Scan(&names)

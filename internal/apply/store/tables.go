@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -51,8 +52,7 @@ func (id ID) GetLaterRowsSQL(table pg.OID) string {
 // ListWrittenTables returns the replicated tables among rootSQL and its partitions or inheritance children,
 // without those that are retired, and without a partitioned root.
 func (s *Store) ListWrittenTables(ctx context.Context, rootSQL string) ([]schema.TableName, error) {
-	rows, _ := s.Conn.Query(ctx, `
-		WITH RECURSIVE tree (member) AS (SELECT $2::text::regclass::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+	rows, _ := s.Conn.Query(ctx, sqlconn.FormatTreeClause("$2::text::regclass::oid")+`
 		SELECT (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname FROM pg_class WHERE (relkind = 'r' OR relispartition) AND oid = ANY (ARRAY(
 			SELECT table_oid::oid FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(TABLE tree))
 				AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired'))`, s.ID, rootSQL) // CollectRows returns the error

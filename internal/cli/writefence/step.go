@@ -98,7 +98,7 @@ func (s step) listLockHolders(ctx context.Context, conn *pgx.Conn) (map[string]s
 		SELECT virtualtransaction, format('%s on table %s', coalesce('process ' || pid, 'prepared transaction ' || quote_literal(gid)), relation::regclass)
 		FROM locks LEFT JOIN (SELECT virtualtransaction, gid FROM locks JOIN pg_prepared_xacts ON transaction = transactionid) prepared USING (virtualtransaction)
 		WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND ($2 OR mode NOT IN ('AccessShareLock', 'RowShareLock'))
-			AND relation IN (WITH RECURSIVE tree (member) AS (SELECT unnest($1::oid[]) UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member) TABLE tree)`,
+			AND relation IN (`+sqlconn.FormatTreeClause("unnest($1::oid[])")+` TABLE tree)`,
 		s.tables, s.isExclusive) // ForEachRow returns the error
 	holders := map[string]string{}
 	var transaction, description string

@@ -159,11 +159,7 @@ func (c *TableChange) AffectsRows() bool {
 	if c.Before == nil || c.After == nil {
 		return c.After != nil
 	}
-	hasRenamedColumn := slices.ContainsFunc(c.After.Table.Columns, func(column Column) bool {
-		index := c.Before.Table.FindColumnByNumber(column.Number)
-		return index >= 0 && c.Before.Table.Columns[index].Name != column.Name
-	})
-	return c.Rows != RowsKept || len(c.Removals) > 0 || c.Before.Table.Name != c.After.Table.Name || hasRenamedColumn || c.HasRenamedLabel()
+	return c.Rows != RowsKept || len(c.Removals) > 0 || c.Before.Table.HasRename(c.After.Table) || c.HasRenamedLabel()
 }
 
 // HasRemoval reports whether the change has a removal of the given kind.

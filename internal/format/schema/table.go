@@ -192,6 +192,21 @@ func (t *Table) ListKeyNumbers() (numbers []int16) {
 	return numbers
 }
 
+// ListRenamedColumns returns the old and the new name of each column that has another name in later.
+func (t *Table) ListRenamedColumns(later *Table) (renamed [][2]string) {
+	for _, column := range t.Columns {
+		if index := later.FindColumnByNumber(column.Number); index >= 0 && later.Columns[index].Name != column.Name {
+			renamed = append(renamed, [2]string{column.Name, later.Columns[index].Name})
+		}
+	}
+	return renamed
+}
+
+// HasRename reports whether later has another name for the table, or for one of its columns.
+func (t *Table) HasRename(later *Table) bool {
+	return later.Name != t.Name || len(t.ListRenamedColumns(later)) > 0
+}
+
 // FindColumnByNumber returns the index in Columns of the column with the given attnum, or -1.
 func (t *Table) FindColumnByNumber(number int16) int {
 	index, exists := slices.BinarySearchFunc(t.Columns, number, func(column Column, number int16) int { return cmp.Compare(column.Number, number) })

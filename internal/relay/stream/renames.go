@@ -2,7 +2,6 @@ package stream
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"pgfanout/internal/base/pg"
@@ -47,7 +46,7 @@ func ListRenames(ctx context.Context, log *changelog.Log, publications []string,
 				return renames, err
 			}
 			for _, relation := range change.Relations {
-				if earlier := unrenamed[relation.Table.OID]; earlier != nil && hasRename(earlier, relation.Table) {
+				if earlier := unrenamed[relation.Table.OID]; earlier != nil && earlier.HasRename(relation.Table) {
 					renames.Tables = append(renames.Tables, protocol.NewTableName(earlier.Name))
 					delete(unrenamed, earlier.OID)
 				}
@@ -58,12 +57,4 @@ func ListRenames(ctx context.Context, log *changelog.Log, publications []string,
 			return renames, nil
 		}
 	}
-}
-
-// hasRename reports whether a later version of a table has another name for it, or for one of its columns.
-func hasRename(earlier, later *schema.Table) bool {
-	return later.Name != earlier.Name || slices.ContainsFunc(earlier.Columns, func(column schema.Column) bool {
-		index := later.FindColumnByNumber(column.Number)
-		return index >= 0 && later.Columns[index].Name != column.Name
-	})
 }

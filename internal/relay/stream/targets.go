@@ -62,7 +62,7 @@ func DescribeColumns(ctx context.Context, log *changelog.Log, publications []str
 	_, targets, err := resolveSliceAt(ctx, log, publications, keepsPartitions, lsn)
 	var changes []schema.TableChange
 	for _, target := range targets {
-		if !hasRename(target.Table, cmp.Or(log.GetState().Relations.Get(target.Table.OID).Table, target.Table)) {
+		if !target.Table.HasRename(cmp.Or(log.GetState().Relations.Get(target.Table.OID).Table, target.Table)) {
 			changes = append(changes, schema.TableChange{After: &schema.SliceTable{Table: target.Table}})
 		}
 	}
