@@ -58,6 +58,16 @@ func TestAuditTriggerSharesBatchesInCommitOrder(t *testing.T) {
 	requireNoReplay(t, subscriber)
 }
 
+func TestSummaryTriggerSharesBatches(t *testing.T) {
+	top, subscriber := start(t, versionedTableSQL, formatTriggerSchema("AFTER UPDATE",
+		"INSERT INTO audit (id, context) VALUES (0, '') ON CONFLICT (id) DO UPDATE SET context = concat(audit.context, ' ', NEW.transaction_number)")+"; CREATE UNIQUE INDEX ON audit (id)")
+	commitBacklog(t, top, formatVersions(1, 400))
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	requireText(t, subscriber.Database, "SELECT context = (SELECT string_agg(' ' || number, '') FROM generate_series(2, 400) number) FROM audit", "true")
+	requireText(t, subscriber.Database, "SELECT count(DISTINCT xmin::text) BETWEEN 4 AND 50 FROM item", "true")
+	requireNoReplay(t, subscriber)
+}
+
 // Each change lets the trigger observe its transaction, and none changes the replicated table.
 func TestChangedObjectEndsTriggerBatches(t *testing.T) {
 	for name, changeSQL := range map[string]string{
@@ -80,12 +90,12 @@ func TestChangedObjectEndsTriggerBatches(t *testing.T) {
 }
 
 func TestDeclaredTriggerSharesBatchesInRowOrder(t *testing.T) {
-	top, subscriber := start(t, versionedTableSQL, formatTriggerSchema("AFTER UPDATE", formatAuditInsert("(SELECT current_user)")))
+	top, subscriber := start(t, versionedTableSQL, formatTriggerSchema("AFTER UPDATE", formatAuditInsert("current_user || current_setting('application_name')")))
 	subscriber.Keys = topology.Keys{"row_local_triggers": []string{"public.observe", "public.absent"}}
 	topology.RequireNoError(t, top.WriteConfig())
 	commitBacklog(t, top, formatVersions(1, 400))
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
-	requireText(t, subscriber.Database, `SELECT concat_ws(' ', count(*) FILTER (WHERE context = 'app' AND transaction_number = id + 20 * (version - 1)), count(DISTINCT xid) < 50)
+	requireText(t, subscriber.Database, `SELECT concat_ws(' ', count(*) FILTER (WHERE context LIKE 'apppgfanout%' AND transaction_number = id + 20 * (version - 1)), count(DISTINCT xid) < 50)
 		FROM (SELECT *, xmin::text AS xid, rank() OVER (PARTITION BY id ORDER BY number) AS version FROM audit) versions`, "400 t")
 	result, err := top.RunCommand(t.Context(), "check")
 	topology.RequireNoError(t, err)

@@ -160,7 +160,8 @@ func (g *rowGenerator) applyBacklog(t *testing.T, canTruncate map[string]bool) (
 // provenTriggersSQL defines trigger functions whose source proves that they can share a batch.
 const provenTriggersSQL = `CREATE TABLE audit (number serial, event text); CREATE ROLE owner_0; GRANT ALL ON audit, audit_number_seq TO PUBLIC;
 CREATE FUNCTION record_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-	INSERT INTO public.audit (event) VALUES (concat_ws(' ', TG_TABLE_NAME, TG_NAME, TG_OP, OLD.id, OLD.line, OLD.quantity, NEW.id, NEW.line, NEW.quantity, length(NEW.body)));
+	INSERT INTO public.audit (event) VALUES (concat_ws(' ', TG_TABLE_NAME, TG_NAME, TG_OP, OLD.id, OLD.line, OLD.quantity, NEW.id, NEW.line, NEW.quantity, length(NEW.body),
+		(SELECT max(number) FROM public.audit)));
 	RETURN coalesce(NEW, OLD);
 END $$;
 CREATE FUNCTION append_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN

@@ -67,6 +67,7 @@ type Batch struct {
 	transactionCount            int32                      // of the finished transactions
 	keyVersions                 map[rowIdentity]keyVersion // of the rows that changed since the last barrier
 	valueHolders                map[*target.Table]valueHolders
+	rowChangingCount            int
 	lastOrdered                 orderedStep
 	maxRound                    int32
 	// barrierRound is the round of the last barrier, or 0. All earlier steps have a lower round, and all

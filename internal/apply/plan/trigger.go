@@ -2,8 +2,12 @@ package plan
 
 import "pgfanout/internal/apply/target"
 
-// A change with target.Operation.IsBatched is no barrier, because its triggers read no table. It is never merged. Those of
+// A change with target.Operation.IsBatched is no barrier, because its triggers use no replicated table. It is never merged. Those of
 // target.Table.OrderedKinds also keep their stream order among each other, and consecutive ones of a table share a statement.
+
+// maxRowChangingCount is the number of changes of target.Table.RowChangingKinds at which a batch is full. Their triggers can
+// all update one row, whose versions the server cannot remove before the commit.
+const maxRowChangingCount = 128
 
 // orderedStep is the last step of a batch whose triggers make their order visible.
 type orderedStep struct {
@@ -30,6 +34,10 @@ func (b *Batch) orderAfterTriggers(next *step) {
 
 func (b *Batch) addOrderedStep(next *step) {
 	next.isLeading = false
+	if next.table.RowChangingKinds&next.Kind != 0 {
+		b.rowChangingCount++
+		b.isFull = b.isFull || b.rowChangingCount >= maxRowChangingCount
+	}
 	b.lastOrdered = orderedStep{table: next.table, kind: next.Kind, round: next.round}
 }
 

@@ -10,9 +10,10 @@ import (
 
 	"pgfanout/internal/apply/triggersource"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
-// A trigger that reads no table, and cannot tell where its transaction ends, has the same effect in a batch. No catalog field says so, but
+// A trigger that uses no replicated table, and cannot tell where its transaction ends, has the same effect in a batch. No catalog field says so, but
 // the source of a simple function proves it, together with the catalog rows of every object that a name in that source can denote. The proof
 // trusts the label IMMUTABLE, and that CHECK constraints are immutable. Each batch checks at its end that those rows are unchanged.
 
@@ -24,8 +25,10 @@ const (
 	effectOrder triggerEffects = 1 << iota
 	// effectTime reads the start time of the subscriber's transaction.
 	effectTime
-	// effectInsert inserts into a table, which is not replicated, and has no trigger.
-	effectInsert
+	// effectWrite writes a table, which is not replicated, and has no trigger.
+	effectWrite
+	// effectRowChange updates or deletes rows of such a table.
+	effectRowChange
 )
 
 // builtInEffects has the built-in functions with an overload that is not immutable, which a proven trigger may call.
@@ -34,7 +37,7 @@ var builtInEffects = func() map[string]triggerEffects {
 	for effects, names := range map[triggerEffects]string{
 		0: `random gen_random_uuid uuidv4 current_database concat concat_ws format length text textanycat anytextcat quote_literal quote_nullable array_to_string
 			to_char to_date to_number to_timestamp to_tsvector timezone timestamp timestamptz date date_part date_trunc extract timestamptz_pl_interval timestamptz_mi_interval
-			to_json to_jsonb row_to_json array_to_json json_build_object jsonb_build_object json_build_array jsonb_build_array`,
+			to_json to_jsonb row_to_json array_to_json json_build_object jsonb_build_object json_build_array jsonb_build_array json_agg jsonb_agg generate_series`,
 		effectOrder: "nextval clock_timestamp timeofday uuidv7",
 		effectTime:  "now transaction_timestamp statement_timestamp",
 	} {
@@ -55,22 +58,25 @@ type triggerProof struct {
 // hashTriggerObjectsSQL has the first parameters of triggerObjectsSQL.
 const hashTriggerObjectsSQL = "pgfanout.hash_trigger_objects($1, $2, $3, $4)"
 
-// triggerObjectsSQL takes a trigger function, the names of the functions that it calls, and the schemas and names of the tables that it writes. It selects
-// the function's version, whether the objects are of the supported kinds, the built-in functions that are reachable and not immutable, and the hash of all objects.
-const triggerObjectsSQL = `WITH written AS (SELECT c.* FROM pgfanout.list_named_relations($3, $4) relation, LATERAL (SELECT * FROM pg_class WHERE oid = relation OFFSET 0) c),
-defaults(tree) AS (SELECT adbin::text FROM pg_attrdef WHERE adrelid = ANY (ARRAY(SELECT oid FROM written))),
+// triggerObjectsSQL takes a trigger function, its FunctionNames, the schemas and names of its TableNames, and those of its WrittenTables. It selects the function's
+// version, whether the objects are of the supported kinds, whether there is a table, the built-in functions that are reachable and not immutable, and the hash of all objects.
+// A function that is not volatile would not see the writes of the earlier rows of its statement.
+const triggerObjectsSQL = `WITH used AS (SELECT c.* FROM pgfanout.list_named_relations($3, $4) relation, LATERAL (SELECT * FROM pg_class WHERE oid = relation OFFSET 0) c),
+defaults(tree) AS (SELECT adbin::text FROM pg_attrdef WHERE adrelid = ANY (ARRAY(SELECT pgfanout.list_named_relations($5, $6)))),
 called AS (SELECT oid, proname, provolatile FROM pg_proc WHERE proname = ANY ($2::name[])
   UNION ALL SELECT oid, proname, provolatile FROM pg_proc WHERE oid = ANY (ARRAY(SELECT (regexp_matches(tree, 'funcid (\d+)', 'g'))[1]::oid FROM defaults)))
-SELECT (SELECT xmin::text FROM pg_proc WHERE oid = $1::oid),
-  $2 <@ ARRAY(SELECT proname FROM called) AND $4 <@ ARRAY(SELECT relname FROM written) AND NOT EXISTS (
-    SELECT FROM called WHERE oid >= 16384 AND provolatile <> 'i'
+SELECT (SELECT xmin::text FROM pg_proc WHERE oid = $1::oid), NOT EXISTS (
+    SELECT FROM generate_subscripts($6, 1) number WHERE NOT EXISTS (SELECT FROM pgfanout.list_named_relations(ARRAY[($5::name[])[number]], ARRAY[($6::name[])[number]]))
+    UNION ALL SELECT FROM called WHERE oid >= 16384 AND provolatile <> 'i'
     UNION ALL SELECT FROM pg_proc WHERE provolatile <> 'i' AND NOT (provolatile = 's' AND prolang IN (12, 13))
       AND oid = ANY (ARRAY(SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384))
-    UNION ALL SELECT FROM written w WHERE relkind <> 'r' OR relhasrules OR relrowsecurity OR EXISTS (
-      SELECT FROM pg_trigger WHERE tgrelid = w.oid AND tgenabled IN ('R', 'A')
-      UNION ALL SELECT FROM pg_inherits WHERE inhrelid = w.oid
-      UNION ALL SELECT FROM pgfanout.replicated_tables WHERE table_oid::oid = w.oid
-      UNION ALL SELECT FROM pg_attribute WHERE attrelid = w.oid AND attnum > 0 AND atttypid >= 16384 AND (SELECT typtype = 'd' FROM pg_type WHERE oid = atttypid))),
+    UNION ALL SELECT FROM used u WHERE oid < 16384 OR relnamespace = 'pgfanout'::regnamespace OR relkind <> 'r' OR relhasrules OR relrowsecurity OR relhassubclass OR EXISTS (
+      SELECT FROM pg_proc WHERE oid = $1 AND provolatile <> 'v'
+      UNION ALL SELECT FROM pg_trigger WHERE tgrelid = u.oid AND tgenabled IN ('R', 'A')
+      UNION ALL SELECT FROM pg_inherits WHERE inhrelid = u.oid
+      UNION ALL SELECT FROM pgfanout.replicated_tables WHERE table_oid::oid = u.oid
+      UNION ALL SELECT FROM pg_attribute WHERE attrelid = u.oid AND attnum > 0 AND atttypid >= 16384 AND (SELECT typtype = 'd' FROM pg_type WHERE oid = atttypid))),
+  EXISTS (TABLE used),
   ARRAY(SELECT proname::text FROM called WHERE provolatile <> 'i' UNION SELECT 'now' FROM defaults WHERE tree ~ '\{SQLVALUEFUNCTION :op \d+ :type (?!19 |1082 )|\{COERCEVIAIO '),
   ` + hashTriggerObjectsSQL
 
@@ -99,18 +105,26 @@ func queueTriggerProof(batch *pgx.Batch, trigger triggerRow, proofs map[pg.OID]*
 	if !isSupported {
 		return
 	}
-	functionNames, schemaNames, tableNames := append([]string{}, summary.FunctionNames...), []string{}, []string{}
+	functionNames := append([]string{}, summary.FunctionNames...)
+	schemaNames, tableNames := splitNames(summary.TableNames)
+	writtenSchemaNames, writtenNames := splitNames(summary.WrittenTables)
 	proof := &triggerProof{Summary: summary}
-	for _, table := range summary.InsertedTables {
-		schemaNames, tableNames = append(schemaNames, table.Namespace), append(tableNames, table.Name)
-		proof.effects = effectOrder | effectInsert
+	if len(writtenNames) > 0 {
+		proof.effects = effectWrite
 	}
-	batch.Queue(triggerObjectsSQL, trigger.FunctionOID, functionNames, schemaNames, tableNames).QueryRow(func(row pgx.Row) error {
+	if summary.ChangesRows {
+		proof.effects |= effectRowChange
+	}
+	batch.Queue(triggerObjectsSQL, trigger.FunctionOID, functionNames, schemaNames, tableNames, writtenSchemaNames, writtenNames).QueryRow(func(row pgx.Row) error {
+		var usesTable bool
 		var version *string
 		var hash *int64
 		var mutableNames []string
-		if err := row.Scan(&version, &isSupported, &mutableNames, &hash); err != nil || !isSupported || version == nil || *version != trigger.FunctionVersion {
+		if err := row.Scan(&version, &isSupported, &usesTable, &mutableNames, &hash); err != nil || !isSupported || version == nil || *version != trigger.FunctionVersion {
 			return err
+		}
+		if usesTable {
+			proof.effects |= effectOrder
 		}
 		for _, name := range mutableNames {
 			effects, isKnown := builtInEffects[name]
@@ -125,6 +139,15 @@ func queueTriggerProof(batch *pgx.Batch, trigger triggerRow, proofs map[pg.OID]*
 		proofs[trigger.FunctionOID] = proof
 		return nil
 	})
+}
+
+// splitNames returns no nil slice, which would be NULL.
+func splitNames(tables []schema.TableName) (schemaNames, tableNames []string) {
+	schemaNames, tableNames = make([]string, len(tables)), make([]string, len(tables))
+	for index, table := range tables {
+		schemaNames[index], tableNames[index] = table.Namespace, table.Name
+	}
+	return schemaNames, tableNames
 }
 
 func formatNames(names []string) string {
@@ -142,7 +165,7 @@ func (t *Table) AllowBatchedTriggers(rowLocalNames []string) {
 	if t.refusesMerge || len(t.DeferrableKeys) > 0 || t.IsHypertable() {
 		return
 	}
-	var unprovenKinds, declaredKinds, insertingKinds, orderedBeforeKinds, orderedAfterKinds OperationKind
+	var unprovenKinds, declaredKinds, writingKinds, orderedBeforeKinds, orderedAfterKinds OperationKind
 	for _, trigger := range d.triggers {
 		kinds := trigger.getKinds()
 		if t.IsPartitioned() && kinds.IsChange() {
@@ -166,7 +189,8 @@ func (t *Table) AllowBatchedTriggers(rowLocalNames []string) {
 			}
 		}
 		addKinds(&t.SharedTimeKinds, effectTime)
-		addKinds(&insertingKinds, effectInsert)
+		addKinds(&writingKinds, effectWrite)
+		addKinds(&t.RowChangingKinds, effectRowChange)
 		if isBefore {
 			addKinds(&orderedBeforeKinds, effectOrder)
 		} else {
@@ -174,7 +198,7 @@ func (t *Table) AllowBatchedTriggers(rowLocalNames []string) {
 		}
 	}
 	if t.SharedTimeKinds != 0 {
-		t.VersionedKinds = insertingKinds
+		t.VersionedKinds = writingKinds
 	}
 	if timeDefaults, hasOtherDefaults := t.findTimeDefaults(); hasOtherDefaults {
 		unprovenKinds |= Insert

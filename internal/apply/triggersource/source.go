@@ -1,14 +1,14 @@
 // Package triggersource proves what a PL/pgSQL trigger function can do, by parsing a subset of that language:
 //
-//	function  = [DECLARE {name type [(":=" | "=" | DEFAULT) expression] ";"}] BEGIN {statement} END [";"]
-//	statement = IF expression THEN {statement} {ELSIF expression THEN {statement}} [ELSE {statement}] END IF ";"
-//	          | (variable | NEW "." column) (":=" | "=") expression ";"
-//	          | INSERT INTO table [columns] (VALUES | SELECT) expression ";"
-//	          | RAISE level expression ";" | RETURN (NEW | OLD | NULL | COALESCE(NEW, OLD)) ";" | NULL ";"
+//	function  = [DECLARE {name sql ";"}] BEGIN {statement} END [";"]
+//	statement = IF sql THEN {statement} {ELSIF sql THEN {statement}} [ELSE {statement}] END IF ";"
+//	          | target (":=" | "=") sql ";"
+//	          | (INSERT | UPDATE | DELETE | SELECT | WITH | PERFORM | RAISE) sql ";"
+//	          | RETURN (NEW | OLD | NULL | COALESCE(NEW, OLD)) ";" | NULL ";"
+//	target    = variable ["." field] | NEW "." column
 //
-// An expression is any sequence of constants, operators, casts, function calls, variables, fields of NEW and OLD, and the
-// keywords in expressionKeywords. It therefore reads no table. The package resolves no name, so the caller must examine every
-// function and table that a name of the Summary can denote.
+// The package does not parse SQL, and resolves no name. It lists each name that stands where SQL permits a function or a table, so
+// the caller must examine every object that such a name can denote.
 package triggersource
 
 import (
@@ -18,28 +18,30 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// Summary lists everything by which a function can depend on more than its row, or have an effect.
+// Summary lists everything by which a function can depend on more than its row, or have an effect. A table
+// has an empty Namespace if its name is unqualified.
 type Summary struct {
-	// FunctionNames has no schemas. It contains "now" for any other way to read the start time of the transaction.
+	// FunctionNames has no schemas, and can have names of other things. It contains "now" for any other way to read the start time of the transaction.
 	FunctionNames []string
-	// InsertedTables has an empty Namespace for an unqualified name.
-	InsertedTables []schema.TableName
+	// TableNames includes WrittenTables, and can have names of other things.
+	TableNames    []schema.TableName
+	WrittenTables []schema.TableName
+	// ChangesRows reports an UPDATE or DELETE, also as part of another statement.
+	ChangesRows bool
 	// AssignedColumns lists the assigned fields of NEW.
 	AssignedColumns []string
-	// MaySkipChange reports that the function can return OLD or NULL for an INSERT or UPDATE.
+	// MaySkipChange reports that the function can return OLD or NULL.
 	MaySkipChange bool
 }
 
 var (
-	expressionKeywords = strings.Fields(`and or not is null true false unknown isnull notnull case when then else end in between like ilike
-		any all array row coalesce nullif greatest least default current_user session_user current_role user current_date`)
-	// functionKeywords are those of expressionKeywords that can also be the name of a function.
-	functionKeywords = strings.Fields("is isnull notnull like ilike unknown")
-	// queryKeywords can start a subquery, or a clause that reads or assigns.
-	queryKeywords    = strings.Fields("select table values with from into")
-	timeKeywords     = strings.Fields("current_timestamp current_time localtimestamp localtime")
-	triggerVariables = strings.Fields("new old tg_op tg_name tg_when tg_level tg_relid tg_relname tg_table_name tg_table_schema tg_nargs tg_argv")
-	raiseLevels      = strings.Fields("debug log info notice warning exception")
+	statementKeywords = strings.Fields("insert update delete select with perform raise")
+	// rejectedNames can reveal a transaction, or declare a variable that is more than a value.
+	rejectedNames = strings.Fields("xmin xmax cmin cmax ctid alias cursor")
+	// A table follows one of tableKeywords, or one of listSymbols after such a keyword.
+	tableKeywords = strings.Fields("from join using table only")
+	listSymbols   = strings.Fields(", (")
+	timeKeywords  = strings.Fields("current_timestamp current_time localtimestamp localtime")
 )
 
 // parser has methods that report false if the source is outside the subset, and then leave the position undefined.
@@ -52,10 +54,13 @@ type parser struct {
 // Summarize reports false unless source, the body of a function, is in the subset.
 func Summarize(source string) (summary Summary, isSupported bool) {
 	tokens, isSupported := scanTokens(source)
-	p := parser{tokens: tokens, variables: slices.Clone(triggerVariables)}
-	if !isSupported || !p.parseFunction() {
+	p := parser{tokens: tokens}
+	isRejected := func(next token) bool { return next.isName() && slices.Contains(rejectedNames, next.text) }
+	if !isSupported || slices.ContainsFunc(tokens, isRejected) || !p.parseFunction() {
 		return Summary{}, false
 	}
+	slices.Sort(p.FunctionNames)
+	p.FunctionNames = slices.Compact(p.FunctionNames)
 	return p.Summary, true
 }
 
@@ -89,30 +94,34 @@ func (p *parser) skipAny(texts ...string) bool {
 	return slices.ContainsFunc(texts, func(text string) bool { return p.skipPrefix(text) })
 }
 
-func (p *parser) parseName() (name string, isValid bool) {
-	next := p.peekToken(0)
-	if !next.isName() || slices.ContainsFunc(queryKeywords, func(keyword string) bool { return p.hasPrefix(keyword) }) {
-		return "", false
-	}
-	p.tokens = p.tokens[1:]
-	return next.text, true
+func (p *parser) hasAny(texts ...string) bool {
+	return slices.ContainsFunc(texts, func(text string) bool { return p.hasPrefix(text) })
 }
 
-func (p *parser) parseQualifiedName() (name schema.TableName, isValid bool) {
-	if name.Name, isValid = p.parseName(); isValid && p.skipPrefix(".") {
-		name.Namespace = name.Name
-		name.Name, isValid = p.parseName()
+// peekName returns the next names that periods join.
+func (p *parser) peekName() (parts []string) {
+	for offset := 0; p.peekToken(offset).isName(); offset += 2 {
+		if parts = append(parts, p.tokens[offset].text); p.peekToken(offset+1) != (token{kind: kindSymbol, text: "."}) {
+			break
+		}
 	}
-	return name, isValid
+	return parts
+}
+
+func (p *parser) parseName() (parts []string) {
+	if parts = p.peekName(); parts != nil {
+		p.tokens = p.tokens[2*len(parts)-1:]
+	}
+	return parts
 }
 
 func (p *parser) parseFunction() bool {
 	for hasDeclarations := p.skipPrefix("declare"); hasDeclarations && !p.hasPrefix("begin"); {
-		name, isValid := p.parseName()
-		if !isValid || slices.Contains(p.variables, name) || !p.parseType() || p.skipAny(":=", "=", "default") && !p.parseExpression(";") || !p.skipPrefix(";") {
+		name := p.parseName()
+		if len(name) != 1 || isRowName(name[0]) || !p.scanSQL(";") {
 			return false
 		}
-		p.variables = append(p.variables, name)
+		p.variables = append(p.variables, name[0])
 	}
 	if !p.skipPrefix("begin") || !p.parseStatements() || !p.skipPrefix("end") {
 		return false
@@ -121,27 +130,11 @@ func (p *parser) parseFunction() bool {
 	return len(p.tokens) == 0
 }
 
-func (p *parser) parseType() bool {
-	if _, isValid := p.parseQualifiedName(); !isValid {
-		return false
-	}
-	p.skipAny("precision", "varying")
-	if p.skipPrefix("(") {
-		for p.peekToken(0).kind == kindNumber || p.hasPrefix(",") {
-			p.tokens = p.tokens[1:]
-		}
-		if !p.skipPrefix(")") {
-			return false
-		}
-	}
-	_ = p.skipPrefix("with", "time", "zone") || p.skipPrefix("without", "time", "zone")
-	p.skipPrefix("[", "]")
-	return true
-}
+func isRowName(name string) bool { return name == "new" || name == "old" }
 
 func (p *parser) parseStatements() bool {
-	for !p.hasPrefix("end") && !p.hasPrefix("else") && !p.hasPrefix("elsif") && !p.hasPrefix("elseif") {
-		if !p.parseStatement() || !p.skipPrefix(";") {
+	for !p.hasAny("end", "else", "elsif", "elseif") {
+		if !p.parseStatement() {
 			return false
 		}
 	}
@@ -152,94 +145,122 @@ func (p *parser) parseStatement() bool {
 	switch {
 	case p.skipPrefix("if"):
 		for hasBranch := true; hasBranch; hasBranch = p.skipAny("elsif", "elseif") {
-			if !p.parseExpression("then") || !p.skipPrefix("then") || !p.parseStatements() {
+			if !p.scanSQL("then") || !p.parseStatements() {
 				return false
 			}
 		}
-		return (!p.skipPrefix("else") || p.parseStatements()) && p.skipPrefix("end", "if")
-	case p.skipPrefix("insert", "into"):
-		return p.parseInsert()
-	case p.skipPrefix("raise"):
-		return p.skipAny(raiseLevels...) && p.parseExpression(";")
-	case p.skipPrefix("return", "old"), p.skipPrefix("return", "null"):
+		return (!p.skipPrefix("else") || p.parseStatements()) && p.skipPrefix("end", "if", ";")
+	case p.hasAny(statementKeywords...):
+		return p.scanSQL(";")
+	case p.skipPrefix("return", "old", ";"), p.skipPrefix("return", "null", ";"):
 		p.MaySkipChange = true
 		return true
-	case p.skipPrefix("return", "new"), p.skipPrefix("return", "coalesce", "(", "new", ",", "old", ")"), p.skipPrefix("null"):
+	case p.skipPrefix("return", "new", ";"), p.skipPrefix("return", "coalesce", "(", "new", ",", "old", ")", ";"), p.skipPrefix("null", ";"):
+		return true
+	default:
+		return p.parseTarget() && p.skipAny(":=", "=") && p.scanSQL(";")
+	}
+}
+
+func (p *parser) parseTarget() bool {
+	name := p.parseName()
+	if len(name) == 2 && name[0] == "new" {
+		p.AssignedColumns = append(p.AssignedColumns, name[1])
 		return true
 	}
-	target, isValid := p.parseQualifiedName()
-	if target.Namespace == "new" {
-		p.AssignedColumns = append(p.AssignedColumns, target.Name)
-	} else if target.Namespace != "" || slices.Index(p.variables, target.Name) < len(triggerVariables) {
-		return false
-	}
-	return isValid && p.skipAny(":=", "=") && p.parseExpression(";")
+	// PL/pgSQL reads a longer name as a label, a record and its field.
+	return name != nil && len(name) <= 2 && slices.Contains(p.variables, name[0]) && !isRowName(name[len(name)-1])
 }
 
-func (p *parser) parseInsert() bool {
-	table, isValid := p.parseQualifiedName()
-	p.InsertedTables = append(p.InsertedTables, table)
-	if isValid && p.skipPrefix("(") {
-		for hasColumn := true; hasColumn && isValid; hasColumn = p.skipPrefix(",") {
-			_, isValid = p.parseName()
-		}
-		isValid = isValid && p.skipPrefix(")")
-	}
-	return isValid && p.skipAny("values", "select") && p.parseExpression(";")
-}
-
-// parseExpression stops before the first terminator outside parentheses and brackets, as PL/pgSQL does.
-func (p *parser) parseExpression(terminator string) bool {
-	for depth := 0; depth > 0 || !p.hasPrefix(terminator); {
+// scanSQL consumes the first terminator outside parentheses and brackets, at which PL/pgSQL also ends the SQL.
+func (p *parser) scanSQL(terminator string) bool {
+	hasTableList := false
+	for depth := 0; depth > 0 || !p.skipPrefix(terminator); {
+		isValid := true
 		switch next := p.peekToken(0); {
-		case next.kind == kindEnd, p.hasPrefix(";"), p.hasPrefix("."), p.hasPrefix(":="): // (value).name can call a function
+		case next.kind == kindEnd, p.hasPrefix(";"):
 			return false
-		case p.skipAny("(", "["):
-			depth++
-		case p.skipAny(")", "]"):
-			depth--
-		case p.skipPrefix("::"):
-			if !p.parseType() {
-				return false
+		case p.skipPrefix("is", "distinct", "from"), p.skipPrefix("is", "not", "distinct", "from"), p.skipPrefix("for", "update"), p.skipPrefix("key", "update"):
+		case p.skipPrefix("do", "update"):
+			p.ChangesRows = true
+		case p.skipPrefix("insert", "into"):
+			isValid = p.parseWrittenTable()
+		case p.skipPrefix("update"), p.skipPrefix("delete", "from"):
+			p.ChangesRows = true
+			isValid = p.parseWrittenTable()
+		case p.skipPrefix("into"):
+			p.skipPrefix("strict")
+			for hasTarget := true; hasTarget && isValid; hasTarget = p.skipPrefix(",") {
+				isValid = p.parseTarget()
 			}
-		case next.isName():
-			if !p.parseTerm() {
-				return false
-			}
+		case p.skipAny(tableKeywords...):
+			hasTableList = true
+			p.addTable(p.peekName())
+		case p.hasPrefix("merge", "into"):
+			return false
+		case next.isName() || p.hasPrefix("."):
+			p.scanName()
 		default:
-			if next.kind == kindString && strings.Contains(strings.ToLower(next.text), "now") {
-				p.FunctionNames = append(p.FunctionNames, "now") // the input of a timestamp
+			isListSymbol := p.hasAny(listSymbols...)
+			depth += p.scanSymbolOrConstant()
+			if hasTableList && isListSymbol {
+				p.addTable(p.peekName())
 			}
-			p.tokens = p.tokens[1:]
+		}
+		if !isValid {
+			return false
 		}
 	}
 	return true
 }
 
-// parseTerm parses the part of an expression that starts with a name, without the arguments of a function.
-func (p *parser) parseTerm() bool {
-	switch {
-	case p.skipPrefix("is", "distinct", "from"), p.skipPrefix("is", "not", "distinct", "from"), p.skipPrefix("at", "time", "zone"),
-		p.skipPrefix("new", ".", "*"), p.skipPrefix("old", ".", "*"):
-		return true
-	case p.skipAny(timeKeywords...):
+func (p *parser) parseWrittenTable() bool {
+	p.skipPrefix("only")
+	name := p.parseName()
+	if name != nil {
+		p.WrittenTables = append(p.WrittenTables, p.addTable(name))
+	}
+	return name != nil
+}
+
+// addTable ignores an empty name.
+func (p *parser) addTable(name []string) (table schema.TableName) {
+	if len(name) > 1 {
+		table.Namespace = name[len(name)-2]
+	}
+	if name != nil {
+		if table.Name = name[len(name)-1]; !slices.Contains(p.TableNames, table) {
+			p.TableNames = append(p.TableNames, table)
+		}
+	}
+	return table
+}
+
+// scanName also consumes a preceding period. SQL reads value.name as a call of the function name, unless the value has such a field.
+func (p *parser) scanName() {
+	if p.hasAny(timeKeywords...) {
 		p.FunctionNames = append(p.FunctionNames, "now")
-		return true
-	case p.peekToken(1).kind == kindString && p.skipAny("interval", "date", "timestamp", "timestamptz"):
-		return true
-	case slices.ContainsFunc(functionKeywords, func(keyword string) bool { return p.hasPrefix(keyword, "(") }):
-		return false
-	case p.skipAny(expressionKeywords...):
-		return true
 	}
-	name, isValid := p.parseQualifiedName()
+	isField := p.skipPrefix(".")
+	name := p.parseName()
 	switch {
-	case p.hasPrefix("("):
-		p.FunctionNames = append(p.FunctionNames, name.Name)
-		return isValid
-	case name.Namespace == "":
-		return isValid && slices.Contains(p.variables, name.Name)
-	default:
-		return isValid && (name.Namespace == "new" || name.Namespace == "old")
+	case isField:
+		p.FunctionNames = append(p.FunctionNames, name...)
+	case p.hasPrefix("("), len(name) > 2, len(name) == 2 && !isRowName(name[0]):
+		p.FunctionNames = append(p.FunctionNames, name[len(name)-1])
 	}
+}
+
+// scanSymbolOrConstant returns the change of the depth of parentheses and brackets.
+func (p *parser) scanSymbolOrConstant() int {
+	switch next := p.tokens[0]; {
+	case p.skipAny("(", "["):
+		return 1
+	case p.skipAny(")", "]"):
+		return -1
+	case next.kind == kindString && nowPattern.MatchString(next.text):
+		p.FunctionNames = append(p.FunctionNames, "now")
+	}
+	p.tokens = p.tokens[1:]
+	return 0
 }

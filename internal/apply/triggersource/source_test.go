@@ -1,31 +1,55 @@
 package triggersource
 
 import (
-	"fmt"
 	"strings"
 	"testing"
+
+	"pgfanout/internal/format/schema"
 )
+
+func describeSummary(summary Summary) string {
+	listNames := func(tables []schema.TableName) (names []string) {
+		for _, table := range tables {
+			names = append(names, table.String())
+		}
+		return names
+	}
+	var parts []string
+	for index, names := range [][]string{summary.FunctionNames, listNames(summary.TableNames), listNames(summary.WrittenTables), summary.AssignedColumns} {
+		if names != nil {
+			parts = append(parts, []string{"functions ", "tables ", "writes ", "columns "}[index]+strings.Join(names, " "))
+		}
+	}
+	if summary.ChangesRows {
+		parts = append(parts, "changes rows")
+	}
+	if summary.MaySkipChange {
+		parts = append(parts, "skips")
+	}
+	return strings.Join(parts, "; ")
+}
 
 func TestSummaryListsNamesAndEffects(t *testing.T) {
 	t.Parallel()
 	for source, expected := range map[string]string{
-		"BEGIN RETURN NEW; END":                                                      "{[] [] [] false}",
-		"begin return coalesce(new, old); end;":                                      "{[] [] [] false}",
-		"BEGIN NEW.At = Now(); RETURN NEW; END":                                      "{[now] [] [at] false}",
-		`BEGIN NEW."At" := CURRENT_TIMESTAMP AT TIME ZONE 'UTC'; RETURN NEW; END`:    "{[now] [] [At] false}",
-		"BEGIN NEW.at := 'NOW'; RETURN OLD; END":                                     "{[now] [] [at] true}",
-		"BEGIN /* a ** b / c */ NEW.a := s.f(g(OLD.a)) -- h(); '\n + 1.5; NULL; END": "{[f g] [] [a] false}",
-		`DECLARE image jsonb := to_jsonb(NEW); amount numeric(9, 2); BEGIN
+		"BEGIN RETURN NEW; END":                                                                             "",
+		"begin return coalesce(new, old); end;":                                                             "",
+		"BEGIN NEW.At = Now(); RETURN NEW; END":                                                             "functions now; columns at",
+		`BEGIN NEW."At" := CURRENT_TIMESTAMP AT TIME ZONE 'UTC'; RETURN NEW; END`:                           "functions now; columns At",
+		"BEGIN NEW.a := 'unknown'; NEW.b := ' NOW '; RETURN OLD; END":                                       "functions now; columns a b; skips",
+		"BEGIN /* a ** b / c */ NEW.a := s.f(g(OLD.a)) -- h(); '\n + 1.5; NULL; END":                        "functions f g; columns a",
+		"BEGIN PERFORM (NEW).f.g, t.h, NEW.a, s.t.i FROM s.t; END":                                          "functions f g h i perform t; tables s.t",
+		"BEGIN NEW.a := 1. FROM a, (ONLY b JOIN c USING (id)), LATERAL (TABLE d) e; END":                     "functions lateral; tables .a .only .b .c .id .lateral .table .d; columns a",
+		"DECLARE n int := (SELECT 1 FROM a); BEGIN SELECT 1, 2 INTO STRICT n, NEW.a FROM b FOR UPDATE; END": "tables .a .b; columns a",
+		"BEGIN WITH d AS (DELETE FROM a USING b RETURNING *) UPDATE ONLY s.c SET n = 1; END":                "functions as; tables .a .b s.c; writes .a s.c; changes rows",
+		"BEGIN INSERT INTO a (b) VALUES (NEW.b) ON CONFLICT (b) DO UPDATE SET n = a.n + 1; END":             "functions conflict n values; tables .a; writes .a; changes rows",
+		`DECLARE image jsonb := to_jsonb(NEW); BEGIN
 			IF TG_OP = 'DELETE' THEN INSERT INTO audit.log (a, "B") VALUES (TG_TABLE_NAME::text, 'it''s; x()'), (DEFAULT, image ->> 'a');
-			ELSIF NEW.* IS DISTINCT FROM OLD.* THEN amount := NEW.amount; INSERT INTO history SELECT current_user, NEW.*;
-			ELSE RAISE NOTICE 'equal %', OLD.id; END IF; RETURN NULL; END`: `{[to_jsonb] [audit.log .history] [] true}`,
+			ELSIF NEW.* IS DISTINCT FROM OLD.* THEN image := NULL; INSERT INTO history SELECT current_user, NEW.*;
+			ELSE RAISE NOTICE 'equal %', OLD.id; END IF; RETURN NULL; END`: "functions to_jsonb values; tables audit.log .history; writes audit.log .history; skips",
 	} {
 		summary, isSupported := Summarize(source)
-		var tables []string
-		for _, table := range summary.InsertedTables {
-			tables = append(tables, table.Namespace+"."+table.Name)
-		}
-		actual := fmt.Sprintf("{%v %v %v %t}", summary.FunctionNames, tables, summary.AssignedColumns, summary.MaySkipChange)
+		actual := describeSummary(summary)
 		if !isSupported || actual != expected {
 			t.Errorf("%s: expected %s, actual %s, supported %t", source, expected, actual, isSupported)
 		}
@@ -35,11 +59,9 @@ func TestSummaryListsNamesAndEffects(t *testing.T) {
 func TestStatementsOutsideTheSubsetAreRejected(t *testing.T) {
 	t.Parallel()
 	for _, statement := range []string{
-		"NEW.a := (SELECT 1)", "NEW.a := (SELECT (1))", "NEW.a := (TABLE image)", "NEW.a := (VALUES (1))", "NEW.a := 1 FROM image", "NEW.a := (NEW).f", "NEW.a := image.f",
-		"NEW.a := unknown_name", "NEW.a := is(1, 2)", "NEW := OLD", "OLD.a := 1", "NEW.a[1] := 1", "image.a := 1", "RETURN image", "RETURN NEW.a",
-		"PERFORM f()", "EXECUTE 'SELECT'", "SELECT 1 INTO image", "UPDATE t SET a = 1", "DELETE FROM t", "NOTIFY a", "SET LOCAL a = 1", "CALL p()", "BEGIN NULL; END",
-		"INSERT INTO t SELECT 1 FROM image", "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING", "INSERT INTO t VALUES (1) RETURNING a INTO image", "INSERT INTO t (TABLE image)",
-		"INSERT INTO a.b.c VALUES (1)", "IF EXISTS (SELECT) THEN END IF", "IF true THEN PERFORM 1; END IF", "IF true THEN NULL; ELSE PERFORM 1; END IF",
+		"NEW := OLD", "OLD.a := 1", "NEW.a[1] := 1", "image.new := 1", "f.new.a := 1", "RETURN image", "RETURN NEW.a", "NEW.a := NEW.xmin",
+		"EXECUTE 'SELECT'", "SELECT * INTO NEW FROM t", "SELECT 1, 2 INTO image, OLD.a", "NOTIFY a", "SET LOCAL a = 1", "CALL p()", "LOCK t", "BEGIN NULL; END",
+		"WITH a AS (SELECT) MERGE INTO image USING a ON true WHEN MATCHED THEN DO NOTHING", "INSERT INTO (1)", "IF true THEN NOTIFY a; END IF", "IF true THEN NULL; ELSE NOTIFY a; END IF",
 		`NEW.a := E'\'' || f() || '\''`, `NEW.a := '\'`, "NEW.a := $$'$$ || f() || $$'$$", "NEW.a := 1 /* /* */ ' */ + f() -- '\n", `NEW.a := "f""g"()`, `NEW.a := U&"f"()`,
 		"NEW.a := fé()", "NEW.a := " + strings.Repeat("f", 64) + "()", "NEW.a := (1", "NULL; EXCEPTION WHEN OTHERS THEN NULL",
 	} {

@@ -30,7 +30,10 @@ type token struct {
 // tokenPattern matches only what the server scans in the same way under all settings. It has no nested comment, backslash, dollar sign or
 // name outside ASCII. The characters of an operator need not be joined, because no rule depends on which operator it is.
 var tokenPattern = regexp.MustCompile(`^(?:([ \t\r\n]+|--[^\r\n]*|/\*(?:[^*/]|\*+[^*/]|/+[^*/])*\*+/)|([A-Za-z_]\w*)|"([ !#-~]+)"|('(?:[^'\\]|'')*')|` +
-	`(\d+(?:\.\d+)?)|(::|:=|[-+*/<>=~!@#%^&|?(),;.\[\]]))`)
+	`(\d+\.?\d*)|(::|:=|[-+*/<>=~!@#%^&|?(),;.\[\]]))`)
+
+// nowPattern matches a string that the input function of a timestamp can read as the start of the transaction.
+var nowPattern = regexp.MustCompile(`(?i)\bnow\b`)
 
 // scanTokens reports false if source has anything that tokenPattern does not match.
 func scanTokens(source string) (tokens []token, isSupported bool) {
@@ -48,8 +51,8 @@ func scanTokens(source string) (tokens []token, isSupported bool) {
 		}
 		isUnmatchedComment := next.kind != kindSpace && strings.HasPrefix(source, "/*")
 		source = source[len(groups[0]):]
-		// A quote directly after a name continues that name, or makes it the prefix of a string.
-		hasSuffix := next.isName() && (strings.HasPrefix(source, `"`) || strings.HasPrefix(source, "'"))
+		// A quote directly after a name continues that name, or makes it the prefix of a string, as does U&.
+		hasSuffix := next.isName() && (strings.HasPrefix(source, `"`) || strings.HasPrefix(source, "'") || next.text == "u" && strings.HasPrefix(source, "&"))
 		if isUnmatchedComment || hasSuffix || next.isName() && len(next.text) > maxIdentifierLength {
 			return nil, false
 		}

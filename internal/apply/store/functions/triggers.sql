@@ -21,7 +21,7 @@ BEGIN
         RETURN hash;
     END IF;
     RETURN hash + (SELECT coalesce(sum(hashtextextended(version, relation::bigint) >> 24), 0) FROM pgfanout.list_named_relations(schema_names, relation_names) relation, LATERAL (
-        SELECT concat(relhasrules, relrowsecurity, relispartition) FROM pg_class WHERE oid = relation
+        SELECT concat(relhasrules, relrowsecurity, relhassubclass) FROM pg_class WHERE oid = relation
         UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = relation AND attnum > 0
         UNION ALL SELECT xmin::text FROM pg_attrdef WHERE adrelid = relation
         UNION ALL SELECT xmin::text FROM pg_trigger WHERE tgrelid = relation
