@@ -9,7 +9,8 @@ import (
 
 // triggersSQL gives a subscriber's tables to an ordinary role, with triggers whose transactions share batches.
 const triggersSQL = `;CREATE ROLE application; GRANT USAGE, CREATE ON SCHEMA history TO application;
-CREATE SCHEMA audit AUTHORIZATION application CREATE TABLE counter_changes (number bigserial, id integer, old_value bigint, new_value bigint, changed_at timestamptz DEFAULT now());
+CREATE SCHEMA audit AUTHORIZATION application CREATE TABLE counter_changes (number bigserial, id integer, old_value bigint, new_value bigint, changed_at timestamptz DEFAULT now(),
+	xid xid8 DEFAULT history.get_local_xid(random()));
 CREATE FUNCTION audit.record_change() RETURNS trigger LANGUAGE plpgsql AS
 	'BEGIN INSERT INTO audit.counter_changes (id, old_value, new_value) VALUES (NEW.id, OLD.value, NEW.value); RETURN NULL; END';
 CREATE FUNCTION audit.keep_balance() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.balance := NEW.balance + 0; RETURN NEW; END';
@@ -32,7 +33,7 @@ func (c *campaign) checkTriggerCalls(ctx context.Context) error {
 		return nil
 	}
 	counts, err := topology.QueryValue[[]int](ctx, c.Subscribers[region1Index].GetDSN(), `SELECT ARRAY[count(*), count(*) FILTER (WHERE new_value <> old_value + 1)]
-		FROM audit.counter_changes WHERE xmin::text::bigint <> ALL (history.list_copy_xids())`)
+		FROM audit.counter_changes WHERE xid::xid::text::bigint <> ALL (history.list_copy_xids())`)
 	if err == nil && (counts[0] == 0 || counts[1] > 0) {
 		err = fmt.Errorf("calls of the trigger on history.counter: expected one for each increment, actual %d, of which %d have another difference than 1", counts[0], counts[1])
 	}
