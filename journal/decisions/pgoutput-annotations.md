@@ -34,6 +34,9 @@ Best of 15 alternating runs on one core of a busy machine, in ns for each freigh
 
 The filter's output was byte for byte the same. Decompression takes about 210 ns, and only a reader behind the memory tail unpacks.
 
+Three runs of `testbed consumer-bench` on an idle machine then gave a log of 12.35% to 12.41% of the WAL at 40,000 txn/s, which leaves little margin. A stream was 17 to 20 times as fast as a walsender in text,
+and 25 to 33 times in binary. The publisher's CPU time for 14 streams was 1/31 to 1/40.
+
 ## Decisions
 
 **Annotations are recorded only while some relay has a `pgoutput_address`.** Recording always would need no switch, but would store every application's messages for nobody.
@@ -62,6 +65,16 @@ An answer in a table would be invisible to a REPEATABLE READ transaction.
 
 - The specification said that Begin has the LSN of the transaction's first record. pgoutput sends Begin lazily, so it has the LSN of the first change that is sent. Only Begin Prepare has the first record's.
 - For a COMMIT PREPARED without `two_phase`, pgoutput looks up the origin's name in the catalog as of the PREPARE, and omits the Origin message of a newer origin. The relay sends it.
+
+After `upgrade-publisher` was added, a review found that a message which the new cluster emits before `finish` was lost silently. It now stops the consumers of its prefix.
+
+## Tests
+
+Ten guards were disabled one at a time, and each made a test in `testbed/consumertest` fail. With annotations forced on, the copy and two-phase tests of `internal/relay` and about 600 scenarios of
+`testbed/compat` ran without a failure, before that run's time limit.
+
+Built-in subscribers on 15, 17 and 18, with `two_phase`, `streaming`, `binary` and `origin = none`, ran for 31 minutes beside `pg_recvlogical`, through 246 kills and stops of relays and subscribers.
+Their rows were equal at the end, and `pg_recvlogical` had the same 871,498 rows and messages as a real slot, in the same order, apart from repetitions.
 
 ## Limits
 

@@ -51,7 +51,7 @@ would write to the catalogs at each login, and has only the consumer's privilege
 
 ## Measurements
 
-`docs/consumers.md` has the figures of `testbed consumer-bench`. In three runs the relay's rate was 14.8 to 15.9 times a walsender's in text, and 25 to 34 times in binary; the target was 4.
+`docs/consumers.md` has the current figures of `testbed consumer-bench`. In three runs before the annotations, the relay's rate was 14.8 to 15.9 times a walsender's in text, and 25 to 34 times in binary; the target was 4.
 The publisher's CPU time for 14 streams was 1/31 to 1/32; the target was 1/20. Nothing was optimized. The walsender took 43 µs for each transaction on that machine, against
 the 9 to 21 µs that the prototype had measured elsewhere, and the cause was not examined. At 9 µs the ratio in text would be 3.1.
 
