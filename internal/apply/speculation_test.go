@@ -160,6 +160,50 @@ func TestBlocksAreSentAgainAfterPublicationChanges(t *testing.T) {
 	}
 }
 
+// Each small table ends with a value that equals the committed one, or only seems to, and that must be assigned.
+// The subscriber stores item.body out of line, so each assignment of that column enlarges the TOAST table.
+func TestLargeUpdateAssignsOnlyChangedColumns(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, topology.Options{
+		Schema: `CREATE TABLE item (id int PRIMARY KEY, amount int, body text); ALTER TABLE item ALTER body SET STORAGE PLAIN;
+			CREATE TABLE restored (id int PRIMARY KEY, note text); CREATE TABLE inserted (LIKE restored INCLUDING ALL);
+			CREATE TABLE replaced (LIKE restored INCLUDING ALL); CREATE TABLE moved (LIKE restored INCLUDING ALL);
+			CREATE TYPE mood AS ENUM ('calm', 'tense'); CREATE TYPE pair AS (a int, b mood); CREATE DOMAIN code AS varchar(5) CHECK (VALUE <> '');
+			CREATE TABLE typed (id int PRIMARY KEY, price numeric, ratio float8, padded bpchar, document json, mood mood, pair pair, codes code[], code code, spot point, large text)
+				PARTITION BY RANGE (id);
+			CREATE TABLE typed_all PARTITION OF typed DEFAULT; ALTER TABLE typed_all ALTER large SET STORAGE EXTERNAL;
+			CREATE ROLE app; ALTER TABLE item OWNER TO app; ALTER TABLE typed OWNER TO app; ALTER TABLE typed_all OWNER TO app; ALTER TABLE restored OWNER TO app`,
+		PublisherSQL: `INSERT INTO item SELECT n, 0, repeat('x', 4000) FROM generate_series(1, 5000) n;
+			INSERT INTO restored VALUES (1, 'original'); INSERT INTO replaced TABLE restored; INSERT INTO moved VALUES (1, 'original'), (2, 'other');
+			INSERT INTO typed SELECT n, 1.0, 0, 'a', '{"a": 1}', 'calm', '(1,calm)', '{a}', 'a', '(1,2)', repeat('x', n * 1000) FROM generate_series(1, 9) n;
+			CREATE PUBLICATION items FOR ALL TABLES WITH (publish_via_partition_root)`,
+		Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"items"}}},
+	})
+	subscriber := top.Subscribers[0]
+	subscriber.MustExec(t, "ALTER TABLE item ALTER body SET STORAGE EXTERNAL")
+	topology.RequireNoError(t, top.StartDaemons(t.Context()))
+	top.RequireConverged(t)
+	const toastSizeSQL = "SELECT pg_relation_size(reltoastrelid)::text FROM pg_class WHERE relname = 'item'"
+	expectedSize, heapSize := subscriber.MustQueryText(t, toastSizeSQL), subscriber.MustQueryText(t, "SELECT pg_relation_size('item')::text")
+	large := top.Publisher.ConnectForTest(t)
+	pgserver.MustExec(t, large, `BEGIN; UPDATE restored SET note = 'other'; INSERT INTO inserted VALUES (1, 'first'); DELETE FROM replaced; UPDATE moved SET id = 3 WHERE id = 1;
+		UPDATE typed SET price = 1.00, ratio = '-0', padded = 'a ', document = '{"a":  1}' WHERE id > 1;
+		UPDATE item SET amount = 1; INSERT INTO replaced VALUES (1, 'other'); UPDATE moved SET id = 1 WHERE id = 2;
+		UPDATE item SET amount = 2 WHERE id <= 1000; UPDATE restored SET note = 'original'; UPDATE inserted SET note = NULL`)
+	initialSize, _ := strconv.ParseInt(heapSize, 10, 64)
+	waitForTableSize(t, subscriber, "item", initialSize)
+	pgserver.MustExec(t, large, `UPDATE replaced SET note = 'original'; UPDATE moved SET note = 'original'; UPDATE typed SET mood = 'tense', large = NULL WHERE id = 9;
+		UPDATE item SET amount = 3 WHERE id <= 1000; COMMIT`)
+	top.RequireConverged(t)
+	const typedSQL = "SELECT md5(string_agg(typed::text, '' ORDER BY id)) FROM typed"
+	if subscriber.MustQueryText(t, typedSQL) != top.Publisher.MustQueryText(t, typedSQL) {
+		t.Error("the text of the rows of table typed differs")
+	}
+	if actualSize := subscriber.MustQueryText(t, toastSizeSQL); actualSize != expectedSize || len(listOmittedRowCounts(subscriber)) != 1 {
+		t.Errorf("expected a continued transaction and a TOAST table of %s bytes, actual %s bytes", expectedSize, actualSize)
+	}
+}
+
 // A default or a trigger must observe a transaction that started after the preceding commit.
 func TestSubscriberCodeDoesNotRunInTransactionWrittenAhead(t *testing.T) {
 	t.Parallel()

@@ -30,7 +30,9 @@ type partWriter struct {
 	sessionActivity *connection.Activity
 	writer          *target.Writer // nil until beginWrites
 	isRowByRow      bool
-	speculation     *speculation // may be nil
+	speculation     *speculation    // may be nil
+	comparer        *columnComparer // may be nil
+	comparedPart    *comparedPart   // precedes the current part; may be nil
 	lastTable       *target.Table
 	writtenOIDs     map[pg.OID]bool
 
@@ -39,6 +41,7 @@ type partWriter struct {
 	part           *plan.Batch
 	partSequence   int64
 	partSize       int
+	hasFullPart    bool
 	isPartSent     bool
 	// queued and sent describe the statements of the last two parts, by their index in the sequence.
 	queued, sent map[int]plan.Statement
@@ -51,7 +54,7 @@ func newPartWriter(header *entry.Header, sessionActivity *connection.Activity) *
 // beginWrites starts a transaction on writer, unless it continues that of the speculation.
 func (w *partWriter) beginWrites(writer *target.Writer) {
 	if w.speculation != nil {
-		writer = w.speculation.writer
+		writer, w.comparer = w.speculation.writer, w.speculation.comparer
 	} else {
 		writer.Conn.Begin()
 	}
@@ -103,10 +106,20 @@ func (w *partWriter) recordUnplannedRow(table *target.Table) {
 
 // countChange follows addOperation, and sends the part if it is full.
 func (w *partWriter) countChange(message entry.Message) error {
-	if w.partSize += batch.GetChangeSize(message); w.partSize >= maxPartSize {
-		return w.sendPart()
+	if w.partSize += batch.GetChangeSize(message); w.partSize < maxPartSize {
+		return nil
 	}
-	return nil
+	if !w.hasFullPart {
+		w.hasFullPart = true
+		queueHeapRetention(w.writer.Conn)
+	}
+	return w.sendPart()
+}
+
+// queueHeapRetention makes the backend allocate and free a block of eight parts. After that, the malloc of glibc keeps twice that size instead of
+// returning the copies of each part to the kernel, which costs a quarter of the backend's time; see the dynamic threshold in mallopt(3).
+func queueHeapRetention(conn *pipeline.Conn) {
+	conn.Queue("SELECT pg_catalog.repeat(pg_catalog.repeat('x', 1024), $1::pg_catalog.int8::pg_catalog.int4) IS NULL", 8*maxPartSize/1024)
 }
 
 func (w *partWriter) getPartRowCount() int {
@@ -128,31 +141,55 @@ func (w *partWriter) openPart() {
 	w.partSize = 0
 }
 
-// queuePart queues the planned rows.
-func (w *partWriter) queuePart() error {
+// queuePart queues the planned rows. Unless isLast, those that are being compared are left to the next call.
+func (w *partWriter) queuePart(isLast bool) error {
 	w.partPlanner.SplitTransaction(w.part)
 	statements := w.part.GetStatements([]schedule.CommitIndex{maxCommitIndex})
 	if len(w.leadingInserts.Operations) > 0 {
 		statements = slices.Insert(statements, 0, w.leadingInserts)
 	}
-	for _, statement := range statements {
+	defer w.openPart()
+	w.sessionActivity.AwaitCount.Add(1)
+	defer w.sessionActivity.AwaitCount.Add(-1)
+	previous, current := w.comparedPart, w.comparer.startComparison(statements)
+	if w.comparedPart = nil; previous != nil {
+		if err := w.queueStatements(previous); err != nil {
+			return err
+		}
+	}
+	if !current.isSent || isLast {
+		return w.queueStatements(current)
+	}
+	w.comparedPart, w.leadingInserts.Operations = current, nil
+	return nil
+}
+
+func (w *partWriter) queueStatements(part *comparedPart) error {
+	omittedColumns := w.comparer.finishComparison(part)
+	for position, statement := range part.statements {
 		firstIndex := w.writer.Conn.GetStatementCount()
-		if err := statement.Queue(w.writer); err != nil {
+		if err := w.queueStatement(&statement, omittedColumns[position]); err != nil {
 			return err
 		}
 		for index := firstIndex; index < w.writer.Conn.GetStatementCount(); index++ {
 			w.queued[index] = statement
 		}
 	}
-	w.openPart()
 	return nil
+}
+
+func (w *partWriter) queueStatement(statement *plan.Statement, omittedColumns target.ColumnSet) error {
+	if omittedColumns == "" {
+		return statement.Queue(w.writer)
+	}
+	return w.writer.WriteWithout(statement.Table, statement.Operations, omittedColumns)
 }
 
 func (w *partWriter) sendPart() error {
 	if w.getPartRowCount() == 0 {
 		return nil
 	}
-	if err := w.queuePart(); err != nil {
+	if err := w.queuePart(false); err != nil {
 		return err
 	}
 	w.writer.Conn.QueueMark()
@@ -185,7 +222,7 @@ func (w *partWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
 		return errWrongSpeculation
 	}
 	w.partPlanner.FinishTransaction(w.part)
-	if err := w.queuePart(); err != nil {
+	if err := w.queuePart(true); err != nil {
 		return err
 	}
 	w.writer.FinishTransaction()

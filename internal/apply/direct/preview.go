@@ -26,7 +26,8 @@ import (
 const (
 	speculationCheckInterval = 100 * time.Millisecond
 	// speculationIdleTimeout limits the time for which a transaction that receives no rows prevents pruning.
-	speculationIdleTimeout = 30 * time.Second
+	speculationIdleTimeout   = 30 * time.Second
+	setPreviewLockTimeoutSQL = "SET LOCAL lock_timeout = '500ms'"
 	// isBlockingSQL ignores the locks that a backend holds only while it extends a relation or cleans up a GIN index.
 	isBlockingSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_locks
 		WHERE CASE WHEN NOT granted AND locktype NOT IN ('extend', 'page') THEN pg_catalog.pg_blocking_pids(pid) && $1::int4[] END)`
@@ -77,6 +78,8 @@ func (s *Speculator) runSpeculation(xid pg.XID) error {
 	}
 	w.connector.Ctx = ctx
 	w.connector.Activity = &current.activity
+	current.comparer = &columnComparer{openWriter: w.connector.OpenWriter, tables: map[pg.OID]*comparedTable{}}
+	w.parts.comparer = current.comparer
 	w.abandon = func(cause error) {
 		if s.open.CompareAndDelete(xid, current) {
 			disconnect(cause)
@@ -187,7 +190,7 @@ func (w *previewWriter) openTransaction(ctx context.Context) (err error) {
 		return err
 	}
 	w.parts.beginWrites(writer)
-	writer.Conn.Queue("SET LOCAL lock_timeout = '500ms'")
+	writer.Conn.Queue(setPreviewLockTimeoutSQL)
 	w.watcher.Go(func() {
 		defer isolation.ContainPanic(ctx)
 		w.abandon(w.waitUntilBlocking(ctx))
@@ -231,7 +234,7 @@ func (w *previewWriter) writeRow(message entry.Message) error {
 		return errSpeculationUnusable
 	}
 	// A deferred check must see all earlier commits, and without a key it is unknown which rows later commits will match.
-	if table.IsSequential || table.IsolatedKinds|table.BarrierKinds != 0 || table.Key == nil && operation.Kind != target.Insert {
+	if table.HasSideEffects() || table.Key == nil && operation.Kind != target.Insert {
 		return errPreviewStopped
 	}
 	w.rows.written.addOperation(getModelID(table), &operation)

@@ -62,6 +62,7 @@ type speculation struct {
 	activity connection.Activity
 	writer   *target.Writer // nil unless the transaction is open and idle
 	rows     writtenRows
+	comparer *columnComparer
 }
 
 // FollowPreviews runs until the session ends. It tries each transaction once.

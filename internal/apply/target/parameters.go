@@ -65,7 +65,9 @@ func (w *Writer) resetInputs(t *Table, s *shape) {
 	w.inputs = w.inputs[:0]
 	if s.hasNew() {
 		for index := range t.Columns {
-			w.addColumnInput(&t.Columns[index])
+			if !s.omittedColumns.hasColumn(index) {
+				w.addColumnInput(&t.Columns[index])
+			}
 		}
 	}
 	if s.hasOld {
@@ -104,12 +106,15 @@ func (w *Writer) appendOperation(t *Table, s *shape, operation *Operation) (err 
 			return err
 		}
 		for index, value := range w.values {
-			inputs[index].elements, err = t.appendValue(inputs[index].elements, &inputs[index].references, index, value)
+			if s.omittedColumns.hasColumn(index) {
+				continue
+			}
+			inputs[0].elements, err = t.appendValue(inputs[0].elements, &inputs[0].references, index, value)
 			if err != nil {
 				return err
 			}
+			inputs = inputs[1:]
 		}
-		inputs = inputs[len(w.values):]
 	}
 	if s.hasUnchanged {
 		mask := &inputs[0]

@@ -35,6 +35,7 @@ type shape struct {
 	nullMatches         string // a rune for each match column that isSearchable and NULL; only without Key
 	// unchangedColumns has a rune for each column that the row keeps. It replaces the mask if a trigger has a column list.
 	unchangedColumns string
+	omittedColumns   ColumnSet // have no parameter for their new values; see keptcolumns.go
 	plannerMode      plannerMode
 }
 

@@ -23,7 +23,9 @@ func newBuilder(t *Table, s *shape) *builder {
 	b := &builder{Table: t, shape: s, name: s.partition.getScanName(), newValues: make([]string, len(t.Columns)), newTexts: make([]string, len(t.Columns))}
 	if s.hasNew() {
 		for index := range t.Columns {
-			b.newValues[index], b.newTexts[index] = b.addColumnInput(&t.Columns[index])
+			if !s.omittedColumns.hasColumn(index) {
+				b.newValues[index], b.newTexts[index] = b.addColumnInput(&t.Columns[index])
+			}
 		}
 	}
 	b.oldValues = slices.Clone(b.newValues)
@@ -135,6 +137,8 @@ func (b *builder) build() string {
 		return fmt.Sprintf("SELECT %s FROM %s WHERE EXISTS (SELECT FROM %s t WHERE %s OFFSET 0)", b.formatRaise("the row exists"), b.getSource(), b.name, b.getRowCondition())
 	case b.shape.kinds == lockRow || b.shape.kinds == requireRow:
 		return b.buildLock()
+	case b.shape.kinds == compareRow:
+		return b.buildComparison()
 	case b.shape.kinds == CountKey:
 		return b.buildKeyCount()
 	case b.shape.kinds == VerifyUnique:
@@ -170,6 +174,9 @@ func (b *builder) getInsertValues() string {
 
 // getUpdatedValue returns the value of a column after an update of row t.
 func (b *builder) getUpdatedValue(index int) string {
+	if b.shape.omittedColumns.hasColumn(index) {
+		return "t." + b.Columns[index].name
+	}
 	isToastable := b.Source.Columns[index].Type.Storage.Length <= 0
 	value := b.Columns[index].columnType.retiredFields.formatMerge(b.newValues[index], "t."+b.Columns[index].name)
 	if b.mask == "" || !isToastable && b.shape.kinds != CountKey {
@@ -187,7 +194,7 @@ func (b *builder) getAssignments() (assignments, conditions []string) {
 		assignment := column.name + " = " + b.getAssignedValue(index)
 		isSameKey := !b.shape.hasOld && slices.Contains(b.matchColumns, index)
 		switch {
-		case column.isIdentityAlways && isSameKey, strings.ContainsRune(b.shape.unchangedColumns, rune(index)):
+		case column.isIdentityAlways && isSameKey, b.shape.omittedColumns.hasColumn(index), strings.ContainsRune(b.shape.unchangedColumns, rune(index)):
 		case column.isIdentityAlways:
 			conditions = append(conditions, "t."+assignment)
 		case isSameKey && !b.hasColumnTriggers:

@@ -166,6 +166,8 @@ const (
 	// lockRow locks the row Old if it exists, and requireRow fails otherwise.
 	lockRow
 	requireRow
+	// compareRow is the statement of QueueComparison.
+	compareRow
 )
 
 // IsChange reports whether the kind is Insert, Update or Delete.

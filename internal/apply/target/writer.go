@@ -45,13 +45,14 @@ type Writer struct {
 	Hints         *hint.Tracker
 	WrittenLeaves *WrittenLeaves // may be nil
 
-	plannerMode plannerMode
-	values      []entry.Value
-	inputs      []input
-	types       []pg.OID
-	keyHashes   []hint.KeyHash
-	hintedTIDs  []hint.TID
-	report      tidReport
+	plannerMode    plannerMode
+	omittedColumns ColumnSet // during WriteWithout
+	values         []entry.Value
+	inputs         []input
+	types          []pg.OID
+	keyHashes      []hint.KeyHash
+	hintedTIDs     []hint.TID
+	report         tidReport
 
 	call               executorCall
 	arrayPortalCount   int64
@@ -169,7 +170,7 @@ func (w *Writer) writeRows(t *Table, s shape, operations []Operation) error {
 }
 
 func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err error) {
-	s.isSingleRow = len(operations) == 1
+	s.isSingleRow, s.omittedColumns = len(operations) == 1, w.omittedColumns
 	s.isSubscripted = t.Key != nil && len(t.Columns) >= minSubscriptColumnCount && len(operations) <= maxSubscriptRowCount
 	for index := range operations {
 		if err := w.addToShape(t, &s, &operations[index]); err != nil {
