@@ -87,6 +87,8 @@ linters:
           deny: [{ pkg: pgfanout/ }]
         apply-hint:
           files: ["**/internal/apply/hint/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/apply/idle]
           deny: [{ pkg: pgfanout/internal/apply }]
         apply-sessionerror:
           files: ["**/internal/apply/sessionerror/**", "!$test"]

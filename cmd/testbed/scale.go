@@ -70,7 +70,7 @@ func newScaleCommand() *cobra.Command {
 	flags.StringVar(&options.Workload, "workload", "freight", "prepared: name of the workload")
 	flags.Float64Var(&options.Rate, "rate", 10_000, "prepared, backlog, subscriptions: offered transactions a second; 0 is unlimited")
 	flags.DurationVar(&options.PreparedDuration, "duration", 5*time.Minute, "prepared: least age of the transactions at the second restarts")
-	flags.Int64Var(&options.CommitCount, "commits", 2_000_000, "prepared: least number of commits before the second restarts")
+	flags.Int64Var(&options.CommitCount, "commits", 2_000_000, "prepared: least number of commits before the second restarts; slice: commits of the backlog")
 	flags.DurationVar(&options.LagDuration, "lag-duration", 10*time.Second, "duration of each measurement of lag")
 	flags.IntVar(&options.RestartCount, "restarts", 5, "timed restarts of a daemon at each age or size")
 	flags.StringArrayVar(&subscriptionKeys, "subscription-key", nil, "`KEY=VALUE` for every subscription, repeatable")

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"reflect"
 	"slices"
 	"strconv"
 	"time"
@@ -74,29 +73,22 @@ func (a *application) superviseProcesses(ctx context.Context, cfg *config.Config
 	}
 	defer children.SetProcesses(nil)
 	children.SetProcesses(processes)
+	// Reload returns the same pointer for the same contents. Two equal reads exclude a file that an editor has written only in part.
+	var previous, applied *config.Config
 	for lastError := ""; task.Sleep(ctx, configPollInterval) == nil; {
-		previous := processes
-		if processes, err = a.reloadProcesses(cfg, options); err != nil {
-			if err.Error() != lastError && !options.isSharedProcess { // its parent logs the error
-				a.logger.Error("the configuration file is invalid; the running processes are unchanged", "error", err)
+		current, err := cfg.Reload()
+		if err == nil && current == previous && current != applied {
+			if processes, err = a.listProcesses(current, options); err == nil {
+				children.SetProcesses(processes)
+				applied, lastError = current, ""
 			}
-			lastError = err.Error()
-			continue
 		}
-		// Two equal reads exclude a file that an editor has written only in part.
-		if lastError = ""; reflect.DeepEqual(processes, previous) {
-			children.SetProcesses(processes)
+		if previous = current; err != nil && err.Error() != lastError && !options.isSharedProcess { // the parent logs the error
+			lastError = err.Error()
+			a.logger.Error("the configuration file is invalid; the running processes are unchanged", "error", err)
 		}
 	}
 	return nil
-}
-
-func (a *application) reloadProcesses(initial *config.Config, options upOptions) ([]supervisor.Process, error) {
-	cfg, err := initial.Reload()
-	if err != nil {
-		return nil, err
-	}
-	return a.listProcesses(cfg, options)
 }
 
 // listProcesses returns this machine's processes. A revision holds the keys that a process reads

@@ -99,41 +99,49 @@ func (s *RelayStatus) DescribeStall() string {
 }
 
 // SlotStatus describes a slot. A configured subscription that has no slot has Generation 0.
+// A peer, which polls all slots four times a second, receives only the fields of GetPeerView.
 type SlotStatus struct {
 	Name         string     `json:"name"`
 	Generation   Generation `json:"generation"`
-	Publications []string   `json:"publications"`
-	IsTwoPhase   bool       `json:"two_phase"`
+	Publications []string   `json:"publications,omitzero"`
+	IsTwoPhase   bool       `json:"two_phase,omitzero"`
 	// SwitchLSN is the position from which the slot delivers Publications, or 0.
 	SwitchLSN pg.LSN `json:"switch_lsn,omitzero"`
 	// IsConfigured is false for a slot whose subscription is absent from the relay's configuration.
-	IsConfigured bool `json:"configured"`
+	IsConfigured bool `json:"configured,omitzero"`
 	// State is StateLost for a lost slot, the state in Report if that is recent, and otherwise
 	// StateDisconnected.
-	State        State  `json:"state"`
-	RestartLSN   pg.LSN `json:"restart_lsn"`
-	ConfirmedLSN pg.LSN `json:"confirmed_lsn"`
-	AppliedLSN   pg.LSN `json:"applied_lsn"` // the maximum of ConfirmedLSN and Report.AppliedLSN
-	LagBytes     int64  `json:"lag_bytes"`   // PublisherLSN - AppliedLSN
+	State        State  `json:"state,omitzero"`
+	RestartLSN   pg.LSN `json:"restart_lsn,omitzero"`
+	ConfirmedLSN pg.LSN `json:"confirmed_lsn,omitzero"`
+	AppliedLSN   pg.LSN `json:"applied_lsn,omitzero"` // the maximum of ConfirmedLSN and Report.AppliedLSN
+	LagBytes     int64  `json:"lag_bytes,omitzero"`   // PublisherLSN - AppliedLSN
 	// RemainingLagBytes is the WAL that the publisher can write before the slot exceeds max_slot_lag.
-	RemainingLagBytes int64 `json:"remaining_lag_bytes"`
+	RemainingLagBytes int64 `json:"remaining_lag_bytes,omitzero"`
 	// RemainingLogBytes is the growth of the change log after which the slot exceeds max_log_size.
-	RemainingLogBytes int64  `json:"remaining_log_bytes"`
-	LostReason        string `json:"lost_reason"`
-	LostLSN           pg.LSN `json:"lost_lsn"`
+	RemainingLogBytes int64  `json:"remaining_log_bytes,omitzero"`
+	LostReason        string `json:"lost_reason,omitzero"`
+	LostLSN           pg.LSN `json:"lost_lsn,omitzero"`
 	// IsLossStored is true if pgfanout.slots has the loss, so that only resync ends it.
-	IsLossStored bool `json:"is_loss_stored"`
+	IsLossStored bool `json:"is_loss_stored,omitzero"`
 	// CanRewind is true if the slot is lost because of an erased transaction that the relay has kept.
 	CanRewind bool `json:"can_rewind,omitzero"`
 	// RefusedProtocol is that of an applier of another release that has recently reported, or empty.
 	RefusedProtocol string `json:"refused_protocol,omitzero"`
 	// HasStream is true while the relay serves an admitted stream of this generation.
-	HasStream bool `json:"has_stream"`
+	HasStream bool `json:"has_stream,omitzero"`
 	// Appliers has the processes that compete for the lease. It is empty without a standby applier.
 	Appliers []Applier `json:"appliers,omitzero"`
 	// Report is the applier's last report to this relay for this generation, or nil.
-	Report    *Report       `json:"report"`
-	ReportAge time.Duration `json:"report_age_nanoseconds"`
+	Report    *Report       `json:"report,omitzero"`
+	ReportAge time.Duration `json:"report_age_nanoseconds,omitzero"`
 	// CheckAge is the time since Report.Check.After.
-	CheckAge time.Duration `json:"check_age_nanoseconds"`
+	CheckAge time.Duration `json:"check_age_nanoseconds,omitzero"`
+}
+
+// GetPeerView returns the fields that another relay needs. Report may quote a subscriber's own rows.
+func (s *SlotStatus) GetPeerView() SlotStatus {
+	return SlotStatus{
+		Name: s.Name, Generation: s.Generation, RestartLSN: s.RestartLSN, HasStream: s.HasStream, IsLossStored: s.IsLossStored, LostReason: s.LostReason, LostLSN: s.LostLSN,
+	}
 }

@@ -71,16 +71,34 @@ func decodeSlot(stored *slot.Slot) (err error) {
 
 // ReadSlots returns all slots, sorted by name.
 func ReadSlots(ctx context.Context, conn *pgx.Conn) ([]slot.Slot, error) {
+	return new(SlotReader).ReadSlots(ctx, conn)
+}
+
+// SlotReader parses the slots again only after a change. It is not safe for concurrent use.
+type SlotReader struct {
+	text  string
+	slots []slot.Slot
+}
+
+// ReadSlots returns all slots, sorted by name. The caller must not modify them.
+func (r *SlotReader) ReadSlots(ctx context.Context, conn *pgx.Conn) ([]slot.Slot, error) {
 	// The columns have the names of the JSON fields of slot.Slot.
 	const query = `SELECT coalesce(json_agg(s ORDER BY name COLLATE "C"), '[]') FROM pgfanout.slots s`
+	var text string
 	var slots []slot.Slot
-	err := conn.QueryRow(ctx, query).Scan(&slots)
+	err := conn.QueryRow(ctx, query).Scan(&text)
+	if err == nil && text == r.text {
+		return r.slots, nil
+	} else if err == nil {
+		err = json.Unmarshal([]byte(text), &slots)
+	}
 	for index := range slots {
 		err = errors.Join(err, decodeSlot(&slots[index]))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read pgfanout.slots: %w", err)
 	}
+	r.text, r.slots = text, slots
 	return slots, nil
 }
 

@@ -333,6 +333,7 @@ func (p *replicator) ingestWAL(ctx context.Context, inspected inspection) error 
 	err := ingest.Run(ctx, ingest.Options{
 		Store: p.store, Hosts: p.hosts, Primary: primary, Gate: gateSession, Archive: p.archive, CountStreams: p.streams.countStreams, SyncUntilLSN: p.syncUntilLSN, Waiters: &p.waiters,
 		OwnFileNodes: inspected.ownFileNodes, OnActivity: p.slots.RecordActivity, OnProgress: func(lsn pg.LSN) { p.decodedLSN.Store(uint64(lsn)) },
+		GetIdleInterval: func() time.Duration { return getIdleHeartbeatInterval(len(p.config.getConfig().Subscriptions)) },
 		OnStart: func() {
 			p.archive.Reset()
 			p.health.setState(protocol.RelayStreaming, inspected.warning, nil)

@@ -132,7 +132,7 @@ func (s *server) getVisibleStatus(sender caller) protocol.Status {
 	status := s.getStatus()
 	if sender.identity.Role == credential.RoleRelay {
 		for index := range status.Slots {
-			status.Slots[index].Report = nil // it may quote a subscriber's own rows
+			status.Slots[index] = status.Slots[index].GetPeerView()
 		}
 	}
 	return status

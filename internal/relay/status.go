@@ -23,12 +23,17 @@ func isReportRecent(status *protocol.SlotStatus) bool {
 	return status.Report != nil && status.ReportAge <= maxReportAge
 }
 
-// getKeepaliveDelay lets the heartbeats of an idle publisher, one a second, replace the keepalives of a large fleet.
+// getIdleHeartbeatInterval stays below protocol.IdleReportInterval, because an applier is idle only while heartbeats arrive.
+func getIdleHeartbeatInterval(subscriptionCount int) time.Duration {
+	return time.Duration(min(getIntervalFactor(subscriptionCount), 2)) * time.Second
+}
+
+// getKeepaliveDelay lets the heartbeats replace the keepalives of a large fleet.
 func getKeepaliveDelay(subscriptionCount int) time.Duration {
 	if getIntervalFactor(subscriptionCount) == 1 {
 		return 0
 	}
-	return 1500 * time.Millisecond
+	return getIdleHeartbeatInterval(subscriptionCount)
 }
 
 // getIntervalFactor slows the checks of a large fleet's active appliers.

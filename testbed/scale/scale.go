@@ -36,7 +36,7 @@ type Options struct {
 	// ReceivesTables adds those tables to the slice of each client.
 	ReceivesTables bool
 	// In "prepared", Workload runs at Rate transactions a second until both PreparedDuration has
-	// passed and CommitCount transactions have committed. Rate also limits the load that writes a backlog, and that of "subscriptions".
+	// passed and CommitCount transactions have committed, which is also the backlog of "slice". Rate also limits the load that writes a backlog, and that of "subscriptions".
 	Workload         string
 	Rate             float64
 	PreparedDuration time.Duration
@@ -65,6 +65,7 @@ var Scenarios = []Scenario{
 	{"backlog", "two subscribers far behind; one catches up, and one passes max_slot_lag", 20 << 30, (*runner).runBacklog},
 	{"beside", "small commits beside one large transaction, and the same with built-in replication", 768 << 20, (*runner).runBeside},
 	{"subscriptions", "many appliers, each with a share of the rows, while a relay and appliers are killed", 0, (*runner).runSubscriptions},
+	{"slice", "a subscriber with a thousandth of the rows passes a backlog of single-row commits", 0, (*runner).runSlice},
 	{"clients", "protocol clients pause at different positions and schema versions", 256 << 20, (*runner).runClients},
 	{"copy", "an added table is copied under load while each process and server is killed", 20 << 30, (*runner).runCopy},
 	{"copy-added", "the lag of another table while a table is added, and then copied by resync --table", 2_000_000_000, (*runner).runAddedCopy},

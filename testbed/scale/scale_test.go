@@ -27,6 +27,7 @@ func TestScenariosAtSmallSizes(t *testing.T) {
 		{"backlog", 16 << 20, "change log before and after the loss"},
 		{"beside", 12 << 20, "longest wait of a small commit, built-in"},
 		{"subscriptions", 0, "subscribers that equal their slices"},
+		{"slice", 0, "start behind the backlog"},
 		{"clients", 4 << 20, "rows received"},
 		{"copy", 32 << 20, "interrupted copy"},
 		{"copy-added", 2 << 20, "resync --table, longest lag of another table"},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -96,7 +97,7 @@ func (r *runner) runSubscriptions(ctx context.Context) (err error) {
 		}
 		err = errors.Join(err, top.Close())
 	}()
-	return runSteps(ctx, f.startFleet, f.measureIdleCost, func(ctx context.Context) error {
+	return runSteps(ctx, f.startFleet, f.vacuumDatabases, f.measureIdleCost, func(ctx context.Context) error {
 		return f.runUnderLoad(ctx, f.measureLoad, f.killRelay, f.killAppliers)
 	}, f.compareFleet)
 }
@@ -219,6 +220,20 @@ func (f *fleet) measureCPU(action func() error) (usage cpuUsage, err error) {
 	}
 	usage.appliers, usage.subscribers = getApplierCores(), getSubscriberCores()
 	return usage, err
+}
+
+// vacuumDatabases does at once what autovacuum would do in the minutes after the first copies. No subscription of a server
+// is idle while any of its databases is written.
+func (f *fleet) vacuumDatabases(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.NumCPU())
+	for _, subscriber := range f.Subscribers {
+		group.Go(func() error { return subscriber.Server.Exec(ctx, subscriber.DatabaseName, "VACUUM ANALYZE") })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return f.Publisher.Server.Exec(ctx, f.Publisher.DatabaseName, "VACUUM ANALYZE")
 }
 
 // measureIdleCost divides the relays' whole CPU time among the subscriptions, so only a full fleet has a limit for it.

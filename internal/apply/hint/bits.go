@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"pgfanout/internal/apply/idle"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 )
@@ -45,8 +46,8 @@ var readChainsSQL = `SELECT pg_catalog.count(pg_catalog.currtid2((SELECT $1::pg_
 
 // SetBits sets the hint bits of the versions that RecordTIDs has queued, and of their successors, until ctx ends. It has a
 // connection only while Tracker.NeedsBits is set. connect must run Settings. recordResult takes each error, and nil after a success.
-func (t *Tracker) SetBits(ctx context.Context, connect func() (*pgx.Conn, error), recordResult func(error)) {
-	for interval := idleInterval; task.Sleep(ctx, interval) == nil; {
+func (t *Tracker) SetBits(ctx context.Context, detector *idle.Detector, connect func() (*pgx.Conn, error), recordResult func(error)) {
+	for interval := idleInterval; detector.Sleep(ctx, interval) == nil; {
 		interval = idleInterval
 		if !t.NeedsBits.Load() {
 			continue

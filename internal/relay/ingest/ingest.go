@@ -27,8 +27,6 @@ import (
 const (
 	// heartbeatInterval is the time after which a slot that matches nothing advances.
 	heartbeatInterval = 20 * time.Millisecond
-	// idleHeartbeatInterval is the interval at which a heartbeat is repeated to show that no WAL is missing.
-	idleHeartbeatInterval = time.Second
 	// A checkpoint starts after checkpointInterval or checkpointDistance, which bound the WAL that a
 	// restart decodes again.
 	checkpointInterval        = time.Second
@@ -65,6 +63,8 @@ type Options struct {
 	Archive *archive.Archive // nil without restore_command
 	// CountStreams returns the number of subscriptions that are being served.
 	CountStreams func() int
+	// GetIdleInterval returns the interval at which a heartbeat is repeated to show that no WAL is missing.
+	GetIdleInterval func() time.Duration
 	// SyncUntilLSN is the position up to which the log is synced after each batch, so that it can be deleted if it fills the disk.
 	SyncUntilLSN pg.LSN
 	// OwnFileNodes identifies the tables that relays write. OnActivity receives the end of other transactions.
@@ -179,7 +179,7 @@ func (p *pipeline) decodeChunks(ctx context.Context, source *parser) error {
 		case <-ticker.C:
 			err = p.runPeriodicTasks(ctx)
 			if err == nil && p.isCheckpointed() {
-				ticker.Reset(idleHeartbeatInterval)
+				ticker.Reset(p.GetIdleInterval())
 				isIdle = true
 				err = p.repeatHeartbeat()
 			}

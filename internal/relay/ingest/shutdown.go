@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"time"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
@@ -40,7 +41,7 @@ func (w *shutdownWaiter) waitForRelease(start pg.LSN, size int) (int, error) {
 
 // watchShutdown returns when the gate has filled all buffers during a shutdown, which would wait for this relay without end.
 func (w *shutdownWaiter) watchShutdown(ctx context.Context) error {
-	for task.Sleep(ctx, idleHeartbeatInterval) == nil {
+	for task.Sleep(ctx, time.Second) == nil {
 		if err := w.Hosts.CheckPrimary(w.Primary); errors.Is(err, hosts.ErrShuttingDown) && len(w.source.chunks) >= chunkCount-1 {
 			return err
 		}

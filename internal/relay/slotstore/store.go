@@ -52,7 +52,8 @@ type Store struct {
 	path       string
 	logger     *slog.Logger
 
-	synchronizedAt time.Time // when Synchronize last wrote small advances
+	synchronizedAt time.Time            // when Synchronize last wrote small advances
+	reader         publisher.SlotReader // for readTable, whose calls share one connection
 	activityLSN    atomic.Uint64
 
 	saveMutex    sync.Mutex // guards the next three fields
@@ -241,7 +242,7 @@ func applyTransition(ctx context.Context, conn *pgx.Conn, slots []slot.Slot, tra
 }
 
 func (s *Store) readTable(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
-	slots, err := publisher.ReadSlots(ctx, conn)
+	slots, err := s.reader.ReadSlots(ctx, conn)
 	if err != nil {
 		return err
 	}
