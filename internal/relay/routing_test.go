@@ -102,9 +102,9 @@ func TestRoutedSubscribersEqualTheirSlices(t *testing.T) {
 			for _, subscriber := range top.Subscribers {
 				subscriber.Applier.Kill()
 			}
-			for range 4 {
+			for _, paddingCount := range []int{500, 500, 500, 6500} { // the last rows evict the others from the relays' memory
 				writeChanges()
-				pgserver.MustExec(t, conn, "DO $$ BEGIN FOR n IN 1..2000 LOOP INSERT INTO padding VALUES (n, repeat('x', 1500)); COMMIT; END LOOP; END $$")
+				pgserver.MustExec(t, conn, fmt.Sprintf("DO $$ BEGIN FOR n IN 1..%d LOOP INSERT INTO padding VALUES (n, repeat('x', 1500)); COMMIT; END LOOP; END $$", paddingCount))
 			}
 			topology.RequireNoError(t, top.WaitUntilDecoded(t.Context()))
 			topology.RequireNoError(t, top.StartDaemons(t.Context()))

@@ -73,7 +73,7 @@ func TestScannedBacklogsEqualFilteredBacklogs(t *testing.T) {
 		table := unpublished.Seal()
 		// The wide rows keep the selected share low, so that the scanner does not pause.
 		row := entrytest.AppendRow(nil, entry.MessageInsert, entry.Row{Table: table.ID, New: entry.AppendValue(nil, make([]byte, 300))})
-		log := writeBacklog(t, g, g.generateState(), changelog.Options{BlockSize: 8 << 10, SegmentSize: 32 << 10}, 4000, func() []byte {
+		log := writeBacklog(t, g, g.generateState(), changelog.Options{BlockSize: 8 << 10 << (2 * seed), SegmentSize: 32 << 10}, 4000, func() []byte {
 			messages := g.generateEntry()
 			var definition []byte
 			if !g.isDefined[table.ID] {
