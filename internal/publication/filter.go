@@ -36,6 +36,8 @@ type Filter struct {
 	IsPublicationOverdue func() bool
 	// EntryReader, unless nil, lets the filter deliver the rows of a partition at the place in their transaction at which they belong to its root.
 	EntryReader EntryReader
+	// OffersAlternatives lets a CopyRequired message have an entry.CopyAlternative, by which the filter then continues.
+	OffersAlternatives bool
 	// KeepsPartitions reports that the subscriber keeps the rows of removed partitions.
 	KeepsPartitions bool
 	// GetLatestState, unless nil, returns the state in which an operator would run the remedy of a failure.

@@ -141,8 +141,8 @@ func (f *Filter) holdForWidening(dst []byte, r *route) []byte {
 	return f.appendHold(dst, r.target.Table.Name, "a change cannot be delivered under its earlier row filter")
 }
 
-// checkPreparedCrossings ends a CommitPrepared entry. It holds the stream if the subscriber may have prepared an UPDATE as a
-// DELETE before a widening, for which processIdentityUpdate would have held it afterwards.
+// checkPreparedCrossings ends a CommitPrepared entry. It calls offerDeletion if the subscriber may have prepared an UPDATE as a
+// DELETE before a widening, for which processIdentityUpdate would have called that afterwards.
 func (f *Filter) checkPreparedCrossings(dst []byte) ([]byte, error) {
 	var widened *route
 	routes := map[schema.TableID]*route{}
@@ -163,9 +163,9 @@ func (f *Filter) checkPreparedCrossings(dst []byte) ([]byte, error) {
 	}) {
 		return dst, nil
 	}
-	errCrossing := errors.New("an UPDATE leaves only the earlier row filter")
+	var crossed []*route
 	err := f.visitEntry(func(message entry.Message, table *schema.Table) error {
-		if message.GetKind() != entry.MessageUpdate || !selectWidened(table) || widened.update.predicate == nil {
+		if message.GetKind() != entry.MessageUpdate || !selectWidened(table) || widened.update.predicate == nil || slices.Contains(crossed, widened) {
 			return nil
 		}
 		row, err := entry.ParseRow(message)
@@ -174,12 +174,15 @@ func (f *Filter) checkPreparedCrossings(dst []byte) ([]byte, error) {
 		}
 		wasMatch, _ := widened.update.predicate.Evaluate(row.Old) // the Prepare entry has reported an error
 		if isMatch, err := widened.update.predicate.Evaluate(row.New); wasMatch && (err != nil || !isMatch) && f.mayMatchLaterFilter(widened, row.New) {
-			return errCrossing
+			crossed = append(crossed, widened)
 		}
 		return nil
 	})
-	if errors.Is(err, errCrossing) || errors.Is(err, ErrMissingRows) {
+	if errors.Is(err, ErrMissingRows) {
 		return f.holdForWidening(dst, widened), nil
+	}
+	for _, r := range crossed {
+		dst = f.offerDeletion(dst, r)
 	}
 	return dst, err
 }

@@ -114,7 +114,10 @@ func (f *Filter) processIdentityUpdate(dst []byte, r *route, message entry.Messa
 	case wasMatch && isMatch:
 		return f.passRow(dst, r, message)
 	case wasMatch && f.hasEarlierFilter(r) && f.mayMatchLaterFilter(r, row.New):
-		return f.holdForWidening(dst, r), nil
+		if dst = f.offerDeletion(dst, r); !f.OffersAlternatives {
+			return dst, nil
+		}
+		return f.appendRow(dst, r, entry.MessageDelete, entry.Row{Old: row.Old})
 	case wasMatch:
 		return f.appendRow(dst, r, entry.MessageDelete, entry.Row{Old: row.Old})
 	case isMatch:

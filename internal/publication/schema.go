@@ -136,7 +136,13 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 			if mode == entry.CopyModeWiden {
 				f.wideningLSN = f.getHeader().LSN
 			}
-			requireCopies = append(requireCopies, func(dst []byte) []byte { return f.requireCopyInMode(dst, target, reason, isSafe, mode) })
+			require := func(dst []byte) []byte { return f.requireCopyInMode(dst, target, reason, isSafe, mode) }
+			if removedRows := f.listNarrowedRows(previous, target, change); removedRows != nil && !tableChange.HasEffect() {
+				require = func(dst []byte) []byte {
+					return f.appendAlternative(dst, target.Table, entry.CopyRequired{Reason: reason, Alternative: entry.AlternativeRemoveRows, RemovedRows: removedRows})
+				}
+			}
+			requireCopies = append(requireCopies, require)
 		}
 	}
 	if dst, err = f.checkVersion2Prepare(dst, changes); err != nil {

@@ -104,6 +104,9 @@ func (d *Applier) describeFailure(w *entryWriter, err error) error {
 	if missing, isMissing := errors.AsType[*target.MissingExecutorError](err); isMissing {
 		return cmp.Or(w.tables.RunWithTimeout(func(ctx context.Context) error { return missing.CreateExecutor(ctx, w.tables.Store.Conn) }), order.NewRestart("%v", missing))
 	}
+	if conflict, isConflict := errors.AsType[*order.LockConflict](err); isConflict {
+		return conflict
+	}
 	header := w.header
 	statement, _ := w.findStatement(err)
 	isUniqueCheck := statement.IsRowByRow && statement.Operations[0].Kind == target.VerifyUnique

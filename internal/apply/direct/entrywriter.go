@@ -56,7 +56,7 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 		if err != nil {
 			return err
 		}
-		return w.RequireCopy(required)
+		return w.applyCopyRequired(required)
 	case kind == entry.MessageFailure && !isSkipped:
 		failure, err := entry.ParseFailure(message)
 		if err != nil {

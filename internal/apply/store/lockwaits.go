@@ -201,3 +201,20 @@ func (s *Store) ListExclusivePrepares(ctx context.Context) (lsns []pg.LSN, err e
 	}
 	return lsns, err
 }
+
+// ListPreparedWriters returns the prepare LSNs of the subscription's transactions that have written a table or its partition tree.
+func (s *Store) ListPreparedWriters(ctx context.Context, table pg.OID) (lsns []pg.LSN, err error) {
+	adoptedLSNs, err := s.mapAdoptedLSNs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	holders, err := s.ID.listLockHolders(ctx, s.Conn, adoptedLSNs, `CASE WHEN pid IS NULL AND locktype = 'relation' AND mode NOT IN ('AccessShareLock', 'RowShareLock') THEN
+		coalesce(pg_catalog.pg_partition_root(relation)::oid, relation) = coalesce(pg_catalog.pg_partition_root($1::oid)::oid, $1) END`, table)
+	for lsn, holder := range holders {
+		if len(holder.selectedLocks) > 0 {
+			lsns = append(lsns, lsn)
+		}
+	}
+	slices.Sort(lsns)
+	return lsns, err
+}

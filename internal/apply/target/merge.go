@@ -303,3 +303,18 @@ func (m *merge) buildInsertions(values string, localValues []string) string {
 	return pairing + ", restored AS (" + m.getInsertPrefix(m.unpublishedColumns...) + " SELECT " + joinList(values, strings.Join(localValues, ", ")) + " FROM paired)" +
 		", inserted AS (" + insert + " WHERE " + check + " AND NOT EXISTS (SELECT FROM paired WHERE key = missing.key))"
 }
+
+// ListRemovalStatements returns statements for pgfanout.execute_bulk that delete and save the rows within any of bounds.
+func (t CopyGenerator) ListRemovalStatements(bounds []schema.Bound, saver Saver) []string {
+	conditions := make([]string, len(bounds))
+	for index := range bounds {
+		conditions[index] = bounds[index].FormatCondition("t.")
+	}
+	sql := fmt.Sprintf("DELETE FROM %s t%s AND (%s) RETURNING %s", t.name, cmp.Or(t.formatContextClause(), " WHERE true"), strings.Join(conditions, " OR "), RowTextSQL)
+	return t.ShareRows(func(...string) []string { return saver.ListWriteStatements(t.Table, sql, SaveDeleted) })
+}
+
+// CanReinsertRows reports whether deleting a row and inserting it later leaves what an UPDATE would: the table has no value and no trigger of its own.
+func (t *Table) CanReinsertRows() bool {
+	return len(t.unpublishedColumns) == 0 && !t.definition.relation.HasTriggers && t.formatRetiredFieldCondition() == ""
+}

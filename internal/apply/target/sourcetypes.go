@@ -10,15 +10,22 @@ import (
 // HasSourceTypes reports whether each column is known to store the publisher's values as they are, whatever
 // schema changes the subscriber has yet to follow.
 func (t *Table) HasSourceTypes() bool {
-	return !slices.ContainsFunc(t.definition.columns, func(row columnRow) bool {
-		index := t.Source.FindColumn(row.Name)
-		if index < 0 {
-			return false
-		}
-		source := t.Source.Columns[index]
-		isComparable := source.Type.OID < pg.FirstNormalOID || source.Type.Kind == schema.KindBase
-		return !isComparable || source.Type.Name != row.TypeName || source.TypeModifier != row.TypeModifier
-	})
+	return !slices.ContainsFunc(t.definition.columns, t.hasOtherType)
+}
+
+// HasSourceType is HasSourceTypes for one published column.
+func (t *Table) HasSourceType(columnName string) bool {
+	return !slices.ContainsFunc(t.definition.columns, func(row columnRow) bool { return row.Name == columnName && t.hasOtherType(row) })
+}
+
+func (t *Table) hasOtherType(row columnRow) bool {
+	index := t.Source.FindColumn(row.Name)
+	if index < 0 {
+		return false
+	}
+	source := t.Source.Columns[index]
+	isComparable := source.Type.OID < pg.FirstNormalOID || source.Type.Kind == schema.KindBase
+	return !isComparable || source.Type.Name != row.TypeName || source.TypeModifier != row.TypeModifier
 }
 
 // HasOtherLabels reports whether a column contains an enum that lacks one of the publisher's labels, or has them in another order

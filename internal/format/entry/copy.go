@@ -22,18 +22,40 @@ const (
 	CopyModeExclude
 )
 
+// CopyAlternative tells how an applier can continue without the pause that a CopyRequired message requires.
+type CopyAlternative uint8
+
+// The alternatives to a pause. The messages after the CopyRequired message assume that the applier has chosen the alternative.
+const (
+	NoAlternative CopyAlternative = iota
+	// AlternativeRemoveRows means that the row filter has become narrower. The applier can delete CopyRequired.RemovedRows, and prepare
+	// the table's prepared transactions again.
+	AlternativeRemoveRows
+	// AlternativeAcceptDelete means that an UPDATE of the entry leaves only the earlier filter of CopyModeWiden, and is a DELETE under
+	// that. The copy inserts the row again, which is correct if the subscriber's table stores and runs nothing of its own.
+	AlternativeAcceptDelete
+)
+
 // CopyRequired states that row changes alone no longer keep a table equal to its slice.
 type CopyRequired struct {
 	Table  schema.TableName
 	Reason string
 	Mode   CopyMode
+	// The remaining fields are zero with NoAlternative.
+	Alternative CopyAlternative
+	TableID     schema.TableID // of a descriptor that precedes the message
+	RemovedRows []schema.Bound // a row is removed if it is within any
 }
 
 // AppendCopyRequired appends a CopyRequired message.
 func AppendCopyRequired(dst []byte, required CopyRequired) []byte {
 	message := codec.AppendBytes(schema.AppendTableName(StartMessage(dst, MessageCopyRequired), required.Table), required.Reason)
-	if required.Mode != CopyModePause {
+	if required.Mode != CopyModePause || required.Alternative != NoAlternative {
 		message = codec.AppendInteger(message, required.Mode)
+	}
+	if required.Alternative != NoAlternative {
+		message = codec.AppendInteger(codec.AppendInteger(message, required.Alternative), required.TableID)
+		message = codec.AppendList(message, required.RemovedRows, func(dst []byte, bound schema.Bound) []byte { return schema.AppendBound(dst, &bound) })
 	}
 	return FinishMessage(message, len(dst))
 }
@@ -44,6 +66,13 @@ func ParseCopyRequired(message Message) (CopyRequired, error) {
 		required := CopyRequired{Table: schema.ReadTableName(r), Reason: r.ReadString()}
 		if r.HasInput() {
 			required.Mode = codec.ReadInteger[CopyMode](r)
+		}
+		if r.HasInput() {
+			required.Alternative = codec.ReadInteger[CopyAlternative](r)
+		}
+		if required.Alternative != NoAlternative {
+			required.TableID = codec.ReadInteger[schema.TableID](r)
+			required.RemovedRows = codec.ReadList(r, func(r *codec.Reader) schema.Bound { return *schema.ReadBound(r) })
 		}
 		return required
 	})

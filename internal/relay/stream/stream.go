@@ -122,6 +122,7 @@ func (s *Sender) SendEntries(ctx context.Context, limit pg.LSN) error {
 	}
 	output := newHandler(ctx, log, filter, follower.output.write)
 	s.ConnectFilter(ctx, filter, follower.output.write)
+	filter.OffersAlternatives = true
 	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return s.ReadState(ctx, lsn) }
 	filter.SetDeliveryHistory(s.NewDeliveryHistory(ctx, s.Position))
 	if err := ReadPrepares(ctx, log, s.PreparesToResend, output); err != nil {
