@@ -60,7 +60,7 @@ func newScaleCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&size, "size", "", "`SIZE` of the rows (open, large, copy) or of the WAL (backlog); a quarter of it is measured first")
 	flags.IntVar(&options.RowSize, "row-size", 512, "backlog: bytes of each updated row, up to 3968; the change log needs about 75 for any size")
-	flags.IntVar(&options.OpenCount, "open", 5000, "open, copy-added, copy-widened: number of open or prepared transactions")
+	flags.IntVar(&options.OpenCount, "open", 5000, "open, copy-added, copy-widened, copy-regions: number of open or prepared transactions")
 	flags.IntVar(&options.SubscriberCount, "subscribers", 1, "open, large: number of subscribers")
 	flags.IntVar(&options.ClientCount, "clients", 500, "subscriptions, clients: number of subscriptions")
 	flags.IntVar(&options.AppliersPerMachine, "per-machine", 200, "subscriptions: number of appliers that one up command runs; 1 starts each by itself")

@@ -42,7 +42,7 @@ func newServerOptions(connectionCount int) pgserver.Options {
 // and removes the cluster. An error includes the ends of the daemons' logs.
 func (r *runner) withCluster(ctx context.Context, options topology.Options, openCount int, action func(*cluster) error) (err error) {
 	probe.AddToOptions(&options)
-	options.RelayKeys = r.RelayKeys
+	options.RelayKeys, options.Binary = r.RelayKeys, r.Binary
 	options.PublisherOptions = newServerOptions(200 + openCount)
 	options.SubscriberOptions = newServerOptions(200)
 	for _, server := range []pgserver.Options{options.PublisherOptions, options.SubscriberOptions} {

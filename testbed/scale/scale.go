@@ -46,6 +46,8 @@ type Options struct {
 	// RestartCount is the number of timed restarts of a daemon at each age or size.
 	RestartCount                int
 	RelayKeys, SubscriptionKeys topology.Keys
+	// Binary is the path of pgfanout; empty selects the default.
+	Binary string
 	// Progress receives a line for each step.
 	Progress io.Writer
 }
@@ -70,6 +72,7 @@ var Scenarios = []Scenario{
 	{"copy", "an added table is copied under load while each process and server is killed", 20 << 30, (*runner).runCopy},
 	{"copy-added", "the lag of another table while a table is added, and then copied by resync --table", 2_000_000_000, (*runner).runAddedCopy},
 	{"copy-widened", "the lag of another table while a row filter is widened", 2_000_000_000, (*runner).runWidenedCopy},
+	{"copy-regions", "the same while a region is added and others are removed, and orders move between regions", 2_000_000_000, (*runner).runRegionCopies},
 }
 
 type runner struct {

@@ -32,6 +32,7 @@ func TestScenariosAtSmallSizes(t *testing.T) {
 		{"copy", 32 << 20, "interrupted copy"},
 		{"copy-added", 2 << 20, "resync --table, longest lag of another table"},
 		{"copy-widened", 2 << 20, "widened filter, longest lag of another table"},
+		{"copy-regions", 2 << 20, "filter without 10% of the rows, longest lag of another table"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
