@@ -130,6 +130,11 @@ linters:
           files: ["**/internal/apply/triggersource/**", "!$test"]
           list-mode: strict
           allow: [regexp, slices, strings, pgfanout/internal/format/schema]
+        apply-movedrows:
+          files: ["**/internal/apply/movedrows/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/apply/store, pgfanout/internal/apply/target]
+          deny: [{ pkg: pgfanout/internal/apply }]
         schedule:
           files: ["**/internal/apply/schedule/**", "!$test"]
           list-mode: strict

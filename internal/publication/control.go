@@ -131,7 +131,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 		case r.columnErr != nil:
 			dst = f.failChange(dst, r, r.columnErr)
 		default:
-			dst = f.defineOutput(dst, r)
+			dst = f.defineOutput(f.reportUnknownMoves(dst, r), r)
 			truncate.Tables = append(truncate.Tables, r.output.ID)
 		}
 	}

@@ -36,7 +36,7 @@ type Filter struct {
 	IsPublicationOverdue func() bool
 	// EntryReader, unless nil, lets the filter deliver the rows of a partition at the place in their transaction at which they belong to its root.
 	EntryReader EntryReader
-	// OffersAlternatives lets a CopyRequired message have an entry.CopyAlternative, by which the filter then continues.
+	// OffersAlternatives lets a CopyRequired message have an entry.CopyAlternative, by which the filter then continues. It also permits entry.MovedRow.
 	OffersAlternatives bool
 	// KeepsPartitions reports that the subscriber keeps the rows of removed partitions.
 	KeepsPartitions bool

@@ -29,7 +29,8 @@ func (f *Filter) GetInterest(id schema.TableID, kind entry.MessageKind) (_ Inter
 		return Interest{IsEmpty: true}, true
 	case rule.err != nil || rule.predicate == nil:
 		return Interest{}, true
-	case f.isNarrowed[r.target.Table.OID], kind == entry.MessageDelete && r.target.hasOtherRows: // processRow acts on a rejected row
+	case f.isNarrowed[r.target.Table.OID], kind == entry.MessageDelete && r.target.hasOtherRows, // processRow acts on a rejected row
+		kind != entry.MessageInsert && f.earlierTargets[r.target.Table.Name] != nil:
 		return Interest{}, true
 	default:
 		return Interest{KeySet: rule.predicate.GetKeySet()}, true

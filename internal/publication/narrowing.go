@@ -33,11 +33,3 @@ func (f *Filter) appendAlternative(dst []byte, descriptor *schema.Table, require
 	required.Table, required.TableID, required.Mode = descriptor.Name, descriptor.ID, entry.CopyModePause
 	return entry.AppendCopyRequired(entry.AppendTable(f.startEntry(dst), descriptor), required)
 }
-
-// offerDeletion precedes the DELETE for an UPDATE that leaves only the earlier filter of a widening, or ends the verdict of such an UPDATE.
-func (f *Filter) offerDeletion(dst []byte, r *route) []byte {
-	if !f.OffersAlternatives {
-		return f.holdForWidening(dst, r)
-	}
-	return f.appendAlternative(dst, r.output, entry.CopyRequired{Reason: "an UPDATE leaves only its earlier row filter", Alternative: entry.AlternativeAcceptDelete})
-}

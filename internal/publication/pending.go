@@ -122,14 +122,18 @@ func (s *sliceState) hasEarlierFilter(r *route) bool {
 	return r.widened != r
 }
 
-// mayMatchLaterFilter takes a route for which hasEarlierFilter holds, and the new tuple of an UPDATE. If that matches,
+// mayMatchLaterFilter requires that hasEarlierFilter holds, and takes the new tuple of an UPDATE. If that matches,
 // the row stays in the slice, and a DELETE would remove its subscriber-only values.
-func (s *sliceState) mayMatchLaterFilter(r *route, tuple entry.Tuple) bool {
-	if r.widened.update.predicate == nil {
-		return true
-	}
-	isMatch, err := r.widened.update.predicate.Evaluate(tuple)
+func (r *route) mayMatchLaterFilter(tuple entry.Tuple) bool {
+	isMatch, err := r.matchesLaterFilter(tuple)
 	return isMatch || err != nil
+}
+
+func (r *route) matchesLaterFilter(tuple entry.Tuple) (bool, error) {
+	if r.widened.update.predicate == nil {
+		return true, nil
+	}
+	return r.widened.update.predicate.Evaluate(tuple)
 }
 
 // holdForWidening replaces a change that is wrong, or fails, only under the earlier row filters.
@@ -142,7 +146,7 @@ func (f *Filter) holdForWidening(dst []byte, r *route) []byte {
 }
 
 // checkPreparedCrossings ends a CommitPrepared entry. It calls offerDeletion if the subscriber may have prepared an UPDATE as a
-// DELETE before a widening, for which processIdentityUpdate would have called that afterwards.
+// DELETE before a widening, for which processIdentityUpdate would have called hideRow afterwards.
 func (f *Filter) checkPreparedCrossings(dst []byte) ([]byte, error) {
 	var widened *route
 	routes := map[schema.TableID]*route{}
@@ -173,7 +177,7 @@ func (f *Filter) checkPreparedCrossings(dst []byte) ([]byte, error) {
 			return err
 		}
 		wasMatch, _ := widened.update.predicate.Evaluate(row.Old) // the Prepare entry has reported an error
-		if isMatch, err := widened.update.predicate.Evaluate(row.New); wasMatch && (err != nil || !isMatch) && f.mayMatchLaterFilter(widened, row.New) {
+		if isMatch, err := widened.update.predicate.Evaluate(row.New); wasMatch && (err != nil || !isMatch) && widened.mayMatchLaterFilter(row.New) {
 			crossed = append(crossed, widened)
 		}
 		return nil

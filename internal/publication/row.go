@@ -58,7 +58,7 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 		if r.target.IsPartitioned && r.mayStoreRejectedRow(tuple) {
 			f.details.isUsed, f.details.outdatedRoot = true, r.target.Table.OID
 		}
-		return f.reportRejectedChange(dst, r, message)
+		return f.reportRejectedChange(f.reportHiddenChange(dst, r, entry.Row{Old: tuple}, false), r, message)
 	}
 	return dst, nil
 }
@@ -113,17 +113,16 @@ func (f *Filter) processIdentityUpdate(dst []byte, r *route, message entry.Messa
 		return f.failEvaluation(dst, r, err)
 	case wasMatch && isMatch:
 		return f.passRow(dst, r, message)
-	case wasMatch && f.hasEarlierFilter(r) && f.mayMatchLaterFilter(r, row.New):
-		if dst = f.offerDeletion(dst, r); !f.OffersAlternatives {
-			return dst, nil
-		}
-		return f.appendRow(dst, r, entry.MessageDelete, entry.Row{Old: row.Old})
+	case wasMatch && f.hasEarlierFilter(r) && r.mayMatchLaterFilter(row.New):
+		return f.hideRow(dst, r, row)
 	case wasMatch:
 		return f.appendRow(dst, r, entry.MessageDelete, entry.Row{Old: row.Old})
 	case isMatch:
-		return f.appendEnteringRow(dst, r, row)
+		if dst, err = f.appendEnteringRow(dst, r, row); err != nil {
+			return dst, err
+		}
 	}
-	return dst, nil
+	return f.reportHiddenChange(dst, r, row, isMatch), nil
 }
 
 // mergeTuples sets mergedTuple to the result of appendMergedTuple.

@@ -29,8 +29,6 @@ func (b *EntryBuffer) BufferChanges(header *entry.Header) (isComplete bool, err 
 			isBuffered, err = b.bufferRow(message)
 		case entry.MessageTruncate:
 			isBuffered, err = b.bufferTruncate(header, message)
-		case entry.MessageCopyRequired:
-			isBuffered, err = b.acceptDelete(message)
 		}
 		if err != nil || !isBuffered {
 			b.Stream.UnreadMessages(message)
@@ -70,16 +68,6 @@ func (b *EntryBuffer) bufferTruncate(header *entry.Header, message entry.Message
 	b.Buffered.Changes = append(b.Buffered.Changes, change{Truncation: truncation})
 	b.Buffered.Size += truncatedTableSize * len(truncate.Tables)
 	return true, nil
-}
-
-// acceptDelete reports whether a CopyRequired message needs no action; see entry.AlternativeAcceptDelete.
-func (b *EntryBuffer) acceptDelete(message entry.Message) (isAccepted bool, err error) {
-	required, err := entry.ParseCopyRequired(message)
-	if err != nil || required.Alternative != entry.AlternativeAcceptDelete {
-		return false, err
-	}
-	table, err := b.findTable(required.TableID)
-	return table != nil && table.CanReinsertRows(), err
 }
 
 // findTable returns nil if the first use of the descriptor needs the directApplier.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/connection"
+	"pgfanout/internal/apply/movedrows"
 	"pgfanout/internal/apply/tablecache"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
@@ -28,6 +29,7 @@ type streamReader struct {
 	tables     *tablecache.Cache
 	handleIdle idleHandler
 	Omissions  omissionFilter
+	MovedRows  *movedrows.Filter
 	// AdmitBuffer may delay a received buffer, or end the stream before it.
 	AdmitBuffer func([]byte) error
 
@@ -46,7 +48,7 @@ type streamReader struct {
 }
 
 func NewStreamReader(tables *tablecache.Cache, handleIdle idleHandler) *streamReader {
-	return &streamReader{tables: tables, handleIdle: handleIdle, timer: time.NewTimer(time.Hour), largeBufferRead: make(chan struct{}, 1)}
+	return &streamReader{tables: tables, MovedRows: movedrows.NewFilter(tables), handleIdle: handleIdle, timer: time.NewTimer(time.Hour), largeBufferRead: make(chan struct{}, 1)}
 }
 
 // OpenQueue must precede each ReceiveBuffers, whose caller then closes buffers.
@@ -99,6 +101,11 @@ func (r *streamReader) ReadMessage() (entry.Message, error) {
 		}
 		message, rest, err := entry.CutMessage(r.buffer)
 		r.buffer = rest
+		if err == nil && message.GetKind() == entry.MessageMovedRow {
+			if message = r.MovedRows.FilterMessage(message); message == nil {
+				continue
+			}
+		}
 		if err == nil {
 			if message = r.Omissions.filterMessage(message); message == nil {
 				continue

@@ -158,6 +158,11 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 	if table.isKeyed {
 		return getBlockSQL(""), nil
 	}
+	if table.hasMovedRows = false; !r.policy.IsInitial && target.NewCopyGenerator(destination).HasUnpublishedColumns() {
+		if table.hasMovedRows, err = r.getMovedRows(destination).HasRows(ctx, conn); err != nil {
+			return "", err
+		}
+	}
 	body := r.policy.StoreID.GetCopyRecordSQL(getRegclassSQL(table.source.Name), table.plan.IsFullyPublished)
 	if guard != nil && !table.isAdded() { // that table was empty, and no row of it is replaced
 		body += "EXECUTE " + pg.QuoteLiteral(guard.GetSQL()) + ";"
@@ -261,6 +266,9 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 		body = r.formatFullInstallation(index, destination)
 	case !table.isAdded():
 		body = r.formatKeyedInstallation(table, destination, r.formatFullInstallation(index, destination))
+	}
+	if table.hasMovedRows {
+		body += r.formatRestoration(table, destination)
 	}
 	if target.NewCopyGenerator(destination).IsPartitioned() {
 		body += "PERFORM pgfanout.accept_partitions(" + getRegclassSQL(table.source.Name) + ");"

@@ -62,6 +62,8 @@ type preinstalledTable struct {
 	// awaitsInsertion reports that storedKeys has the keys of the table's rows, and that the insertion and the comparison follow the next refresh.
 	awaitsInsertion bool
 	storedKeys      schema.TableName
+	// restorationSQL gives the inserted rows the values of package movedrows, or is empty.
+	restorationSQL  string
 	pendingKeyCount int64
 	files           string // the result of target.CopyGenerator.GetFileListSQL
 }
@@ -127,6 +129,7 @@ func (l *loader) planPreinstallation(ctx context.Context, result *Result, table 
 	planned.pendingModel, err = l.recreateKeyTable(ctx, table, table.staging.GetPendingTableName(), planned.merge.GetPassColumnSQL())
 	if err == nil && !planned.isAdded {
 		planned.storedKeys, planned.keyNames = table.staging.GetStoredKeyTableName(), table.listKeyNames()
+		planned.restorationSQL = result.getMovedRows(destination).GetEarlyRestorationSQL(parseDefinition(table.plan))
 		_, err = l.recreateKeyTable(ctx, table, planned.storedKeys)
 	}
 	return planned, err
@@ -238,6 +241,9 @@ func (l *loader) runStep(ctx context.Context, visit func(*preinstallation, *prei
 		for _, table := range p.tables {
 			if err == nil {
 				err = visit(p, table)
+			}
+			if err == nil && table.hasOwnRows && table.restorationSQL != "" {
+				_, err = p.conn.Exec(p.ctx, table.restorationSQL)
 			}
 			hasOwnRows = hasOwnRows || table.hasOwnRows
 		}

@@ -63,6 +63,8 @@ type stagedTable struct {
 	foreignColumns []int
 	// isRecreated reports that the table has been replaced or unlogged, so the log may lack changes of its keys.
 	isRecreated bool
+	// hasMovedRows reports that package movedrows has rows of the table, whose keys are known. GetClaimSQL sets it.
+	hasMovedRows bool
 	// hasUnknownKeys reports an entry.KeyUnknown.
 	hasUnknownKeys bool
 	// localPartitions has the conditions of listLocalPartitions. GetClaimSQL sets it.

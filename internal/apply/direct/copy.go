@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/apply/batch"
 	"pgfanout/internal/apply/connection"
 	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/movedrows"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/sessionerror"
@@ -203,8 +204,17 @@ func (w *copyWriter) finishCopyChanges() error {
 	return w.installTables(func(int) bool { return false })
 }
 
-// maxQueuedKeyChangeCount is the number of statements of applyKeyChange that are sent together.
-const maxQueuedKeyChangeCount = 500
+// maxQueuedStatementCount is the number of statements for single rows that are sent together.
+const maxQueuedStatementCount = 500
+
+// limitQueuedStatements follows queueTableSQL for a single row.
+func (w *partWriter) limitQueuedStatements() error {
+	if len(w.queued) < maxQueuedStatementCount {
+		return nil
+	}
+	w.writer.Conn.QueueMark()
+	return w.sendAndAwait(w.writer.Conn.Send)
+}
 
 // applyKeyChange follows the last change of the staging tables.
 func (w *copyWriter) applyKeyChange(message entry.Message) error {
@@ -222,11 +232,10 @@ func (w *copyWriter) applyKeyChange(message entry.Message) error {
 		}
 		w.queueTableSQL(table, store.GetExecutionWithIdentitySQL(table.OID, sql))
 	}
-	if len(w.queued) < maxQueuedKeyChangeCount {
-		return nil
+	if sql := w.Staged.GetMovedKeySQL(index, table, change); sql != "" {
+		w.queueTableSQL(table, sql)
 	}
-	w.writer.Conn.QueueMark()
-	return w.sendAndAwait(w.writer.Conn.Send)
+	return w.limitQueuedStatements()
 }
 
 func (w *copyWriter) applyErasedRows(message entry.Message) error {
@@ -428,6 +437,7 @@ func (w *copyWriter) finishCopy() error {
 			w.writer.Conn.QueueUnnamed()
 		}
 	}
+	w.writer.Conn.Queue(movedrows.GetSavingSQL(w.Store.ID))
 	w.Store.ID.QueueConfirmationReset(w.writer.Conn)
 	w.Store.ID.QueueFormerColumnRemoval(w.writer.Conn)
 	w.queueTablePositions()

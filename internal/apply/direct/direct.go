@@ -172,7 +172,11 @@ func (d *Applier) writeMessages(w *entryWriter, current order.Entry) (err error)
 				break
 			}
 		}
-		err = w.applyMessage(message, current.IsSkipped)
+		if message.GetKind() == entry.MessageMovedRow {
+			err = d.applyMovedRows(w, message, current.IsSkipped)
+		} else {
+			err = w.applyMessage(message, current.IsSkipped)
+		}
 	}
 	if err == nil && hasSchemaChange {
 		return w.tables.RequireCurrentModels(w.writtenOIDs)

@@ -186,7 +186,7 @@ func (w *partWriter) queueStatement(statement *plan.Statement, omittedColumns ta
 }
 
 func (w *partWriter) sendPart() error {
-	if w.getPartRowCount() == 0 {
+	if w.writer == nil || w.getPartRowCount() == 0 {
 		return nil
 	}
 	if err := w.queuePart(false); err != nil {

@@ -313,8 +313,3 @@ func (t CopyGenerator) ListRemovalStatements(bounds []schema.Bound, saver Saver)
 	sql := fmt.Sprintf("DELETE FROM %s t%s AND (%s) RETURNING %s", t.name, cmp.Or(t.formatContextClause(), " WHERE true"), strings.Join(conditions, " OR "), RowTextSQL)
 	return t.ShareRows(func(...string) []string { return saver.ListWriteStatements(t.Table, sql, SaveDeleted) })
 }
-
-// CanReinsertRows reports whether deleting a row and inserting it later leaves what an UPDATE would: the table has no value and no trigger of its own.
-func (t *Table) CanReinsertRows() bool {
-	return len(t.unpublishedColumns) == 0 && !t.definition.relation.HasTriggers && t.formatRetiredFieldCondition() == ""
-}

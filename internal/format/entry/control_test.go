@@ -53,6 +53,7 @@ func FuzzParseControl(f *testing.F) {
 		requireStableEncoding(t, message, ParseAddedColumnValue, AppendAddedColumnValue)
 		requireStableEncoding(t, message, ParseFailure, AppendFailure)
 		requireStableEncoding(t, message, ParseCopyRequired, AppendCopyRequired)
+		requireStableEncoding(t, message, ParseMovedRow, AppendMovedRow)
 		requireStableEncoding(t, message, ParseCopyStart, AppendCopyStart)
 		requireStableEncoding(t, message, ParseSchemaChange, AppendSchemaChange)
 		requireStableEncoding(t, message, ParseTableRewrite, AppendTableRewrite)

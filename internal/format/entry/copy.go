@@ -31,8 +31,8 @@ const (
 	// AlternativeRemoveRows means that the row filter has become narrower. The applier can delete CopyRequired.RemovedRows, and prepare
 	// the table's prepared transactions again.
 	AlternativeRemoveRows
-	// AlternativeAcceptDelete means that an UPDATE of the entry leaves only the earlier filter of CopyModeWiden, and is a DELETE under
-	// that. The copy inserts the row again, which is correct if the subscriber's table stores and runs nothing of its own.
+	// AlternativeAcceptDelete means that a verdict commits an UPDATE which may have been prepared as a DELETE, without its
+	// MovedRow message. The copy inserts the row again, which is correct if the subscriber's table stores and runs nothing of its own.
 	AlternativeAcceptDelete
 )
 

@@ -46,10 +46,19 @@ type KeyColumn struct{ Name, Old, New string }
 // AppendKeyChange appends a KeyChange message.
 func AppendKeyChange(dst []byte, change KeyChange) []byte {
 	message := codec.AppendInteger(schema.AppendTableName(StartMessage(dst, MessageKeyChange), change.Table), change.Kind)
-	message = codec.AppendList(schema.AppendBound(message, &change.Bound), change.Columns, func(dst []byte, column KeyColumn) []byte {
+	return FinishMessage(appendKeyColumns(schema.AppendBound(message, &change.Bound), change.Columns), len(dst))
+}
+
+func appendKeyColumns(dst []byte, columns []KeyColumn) []byte {
+	return codec.AppendList(dst, columns, func(dst []byte, column KeyColumn) []byte {
 		return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, column.Name), column.Old), column.New)
 	})
-	return FinishMessage(message, len(dst))
+}
+
+func readKeyColumns(r *codec.Reader) []KeyColumn {
+	return codec.ReadList(r, func(r *codec.Reader) KeyColumn {
+		return KeyColumn{Name: r.ReadString(), Old: r.ReadString(), New: r.ReadString()}
+	})
 }
 
 // ParseKeyChange decodes a KeyChange message.
@@ -57,9 +66,7 @@ func ParseKeyChange(message Message) (KeyChange, error) {
 	return parseBody(message, func(r *codec.Reader) KeyChange {
 		return KeyChange{
 			Table: schema.ReadTableName(r), Kind: codec.ReadInteger[KeyChangeKind](r), Bound: *schema.ReadBound(r),
-			Columns: codec.ReadList(r, func(r *codec.Reader) KeyColumn {
-				return KeyColumn{Name: r.ReadString(), Old: r.ReadString(), New: r.ReadString()}
-			}),
+			Columns: readKeyColumns(r),
 		}
 	})
 }

@@ -2,7 +2,7 @@
 -- a statement sets for the table's triggers: the role and every planner setting of a writer.
 CREATE OR REPLACE FUNCTION pgfanout.execute_bulk(statement text) RETURNS void LANGUAGE plpgsql
 SET enable_seqscan = on SET enable_hashjoin = on SET enable_sort = on SET enable_mergejoin = on SET enable_material = on SET enable_nestloop = off
-SET enable_bitmapscan = off SET enable_memoize = off SET enable_incremental_sort = off SET max_parallel_workers_per_gather = 0 SET jit = off
+SET enable_hashagg = on SET enable_bitmapscan = off SET enable_memoize = off SET enable_incremental_sort = off SET max_parallel_workers_per_gather = 0 SET jit = off
 SET plan_cache_mode = force_generic_plan SET work_mem = '32MB' SET row_security = off AS $$
 DECLARE
     replication_role text := pg_catalog.current_setting('session_replication_role');
