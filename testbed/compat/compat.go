@@ -71,6 +71,8 @@ type Statistics struct {
 	SwapCount atomic.Int64
 	// StandbyCount counts the snapshots that copies took on a standby of copy_dsn.
 	StandbyCount atomic.Int64
+	// NarrowedCount counts the narrower filters that needed no copy.
+	NarrowedCount atomic.Int64
 	// CollisionCount counts the stops at a local object that has the name of a published table.
 	CollisionCount atomic.Int64
 	// RepairCount counts the stops at a schema change that their remedy has ended.
@@ -82,11 +84,12 @@ type Statistics struct {
 func (s *Statistics) String() string {
 	return fmt.Sprintf("%d cases, %d statements (%d failed on the publisher), %d transactions with %d changes equal to pgoutput "+
 		"(which failed in %d rounds), %d served messages equal to a real slot's (%d transactions exempt), "+
-		"%d copies (%d beside the stream, %d swaps, %d snapshots of a standby), %d resyncs, %d name collisions, %d repairs, %d rollbacks of prepared transactions",
+		"%d copies (%d beside the stream, %d swaps, %d snapshots of a standby), %d filters narrowed without a copy, "+
+		"%d resyncs, %d name collisions, %d repairs, %d rollbacks of prepared transactions",
 		s.CaseCount.Load(), s.StatementCount.Load(), s.FailedStatementCount.Load(), s.TransactionCount.Load(), s.ChangeCount.Load(),
 		s.PgoutputFailureCount.Load(), s.ServedMessageCount.Load(), s.ExemptTransactionCount.Load(),
 		s.CopyCount.Load(), s.PreinstalledCount.Load(), s.SwapCount.Load(),
-		s.StandbyCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RepairCount.Load(), s.RollbackCount.Load())
+		s.StandbyCount.Load(), s.NarrowedCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RepairCount.Load(), s.RollbackCount.Load())
 }
 
 // listCaseIndexes returns the cases of each round.
@@ -103,6 +106,7 @@ func (s *Statistics) countCopies(subscribers ...*topology.Subscriber) {
 	for _, subscriber := range subscribers {
 		s.CopyCount.Add(int64(strings.Count(subscriber.Applier.ReadLog(), "copying tables")))
 		s.PreinstalledCount.Add(int64(strings.Count(subscriber.Applier.ReadLog(), "continuing a copy that was compared or inserted")))
+		s.NarrowedCount.Add(int64(strings.Count(subscriber.Applier.ReadLog(), "deleting the rows outside a narrower row filter")))
 	}
 }
 

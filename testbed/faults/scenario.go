@@ -20,6 +20,7 @@ var scenarioInjections = []injection{
 	{"correct-publications", 2, (*actor).correctPublications},
 	{"switch-publications", 3, (*actor).switchPublications},
 	{"exceed-narrow-key", 2, (*actor).exceedNarrowKey},
+	{"change-regions", 3, (*actor).changeRegions},
 	{"widen-slice", 3, (*actor).widenSlice},
 	{"remove-partition", 1, (*actor).removePartition},
 	{"attach-beside-prepared", 3, (*actor).attachBesidePrepared},
