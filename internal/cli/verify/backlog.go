@@ -78,9 +78,10 @@ type loggedTuple struct {
 // tableBacklog holds the changes of one table.
 type tableBacklog struct {
 	*comparison
-	rows         map[string]changedRow
-	unkeyed      []loggedTuple   // whose keys the publisher has yet to compute
-	selectedKeys map[string]bool // nil selects all
+	rows          map[string]changedRow
+	unkeyed       []loggedTuple   // whose keys the publisher has yet to compute
+	selectedKeys  map[string]bool // nil selects all
+	changeFilters map[schema.TableID]*changeFilter
 	// storedOmissions are those of earlier repairs.
 	storedOmissions store.Omissions
 	// sorter has the keys that rows lacks, after spillPrefix.
@@ -182,12 +183,11 @@ func (b *backlog) addMessage(reader *logreader.Reader, message entry.Message) er
 		if err != nil || b.tables[source.Name] == nil {
 			return err
 		}
-		b.unkeyedSize += len(message) + valueOverhead*len(source.Columns)
 		table := b.tables[source.Name]
-		if message.GetKind() != entry.MessageInsert && !table.isKeyLogged(source) {
-			b.skipTable(source.Name, "the replica identity of one of its pending changes lacks the table's key")
+		if !b.admitChange(table, source, message.GetKind(), row) {
 			return nil
 		}
+		b.unkeyedSize += len(message) + valueOverhead*len(source.Columns)
 		return table.addRow(source, message.GetKind(), row, func() *restoration {
 			endLSN := cmp.Or(b.commitEndLSNs[reader.Header.LSN], reader.Header.EndLSN)
 			omitted := &restoration{omission: &store.Omission{XID: reader.Header.XID, EndLSN: endLSN}, digest: sha256.Sum256(message)}
@@ -199,6 +199,16 @@ func (b *backlog) addMessage(reader *logreader.Reader, message entry.Message) er
 	default:
 		return b.reportDDL(reader, message, b.skipTable)
 	}
+}
+
+// admitChange reports whether a change may concern a compared row of table. It skips the table if that cannot be known.
+func (b *backlog) admitChange(table *tableBacklog, source *schema.Table, kind entry.MessageKind, row entry.Row) bool {
+	filter := table.getChangeFilter(source, b.collectKey != nil)
+	if kind != entry.MessageInsert && !filter.isKeyLogged {
+		b.skipTable(source.Name, "the replica identity of one of its pending changes lacks the table's key")
+		return false
+	}
+	return filter.mayBeSelected(row)
 }
 
 // isKeyLogged reports whether an UPDATE or DELETE of source shows the former key of the comparison. A partition can have its own replica identity.
