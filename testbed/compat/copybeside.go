@@ -22,8 +22,12 @@ func (r *copyRound) copyBesideStream(ctx context.Context) {
 		r.executeSQL(ctx, subscriber, "TRUNCATE $name, noted")
 		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $publication ADD TABLE $name "+r.filter)
 	case r.filter != "" && drawPercent(r.random, 70):
-		r.filter, isWidened = "", true
-		r.setFilter(ctx)
+		// A switch of the publications could follow the moves, whose rows would then leave the slice.
+		if r.filter, isWidened = "", drawPercent(r.random, 60); isWidened {
+			r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $publication SET TABLE $name")
+		} else {
+			r.setFilter(ctx)
+		}
 	default:
 		// A later change of a deleted row is a conflict, which pauses the copy.
 		r.executeSQL(ctx, subscriber, chooseItem(r.random, "UPDATE $name SET amount = -1 WHERE token % 7 = 0",

@@ -40,7 +40,8 @@ func (a *actor) changeRegions() error {
 			return requireCondition(ctx, subscriber, replacer.Replace(condition))
 		})
 	}
-	err := a.execDurably(subscriber, "CREATE TABLE IF NOT EXISTS "+table+" (region int, id int, note int, PRIMARY KEY (region, id))")
+	// A table below 1 MiB would be copied for the narrower filter.
+	err := a.execDurably(subscriber, "CREATE TABLE IF NOT EXISTS "+table+" (region int, id int, note int, padding text DEFAULT repeat('x', 600), PRIMARY KEY (region, id))")
 	if err == nil {
 		err = commitChange(`CREATE TABLE $table (region int, id int, PRIMARY KEY (region, id)); $alter ADD TABLE $table WHERE (region = 1);
 			INSERT INTO $table SELECT 2 - id % 2, id FROM generate_series(1, $count) id`, false)

@@ -14,12 +14,21 @@ import (
 
 // This file has the alternative to the copy for a narrower row filter; see entry.AlternativeRemoveRows.
 
-// CanRemoveRows reports whether bounds select the same rows of a table as on the publisher, and a copy would delete those without a further check.
+// minRemovalTableSize is the size from which a table's rows are removed by a condition. The copy of a smaller one takes about as long, and also corrects its rows.
+const minRemovalTableSize = 1 << 20
+
+// CanRemoveRows reports whether bounds select the same rows of a large table as on the publisher, and a copy would delete those without a further check.
 func (p *Policy) CanRemoveRows(ctx context.Context, conn *pgx.Conn, table *target.Table, bounds []schema.Bound) (bool, error) {
 	for _, bound := range bounds {
 		if slices.ContainsFunc(bound.Terms, func(term schema.BoundTerm) bool { return !table.HasSourceType(term.Columns[0].Name) }) {
 			return false, nil
 		}
+	}
+	var isLarge bool
+	err := conn.QueryRow(ctx, `SELECT pg_catalog.sum(pg_catalog.pg_relation_size(member)) >= $2::int8
+		FROM (SELECT $1::oid::regclass UNION SELECT relid FROM pg_catalog.pg_partition_tree($1::oid)) members (member)`, table.OID, minRemovalTableSize).Scan(&isLarge)
+	if !isLarge || err != nil {
+		return false, err
 	}
 	guard, err := p.FindGuard(ctx, conn, table, true)
 	if guard != nil || err != nil {

@@ -33,6 +33,9 @@ const DefaultMaxCopyConnections = 16
 // a backlog their verdicts follow at once, so only a lock that outlasts the restarts is reported.
 const maxStagingConflictCount = 8
 
+// resendCheckInterval also lets the stream catch up after its resent transactions.
+const resendCheckInterval = time.Second
+
 // maxMalformedValueCount bounds the restarts for isMalformedValue before that is reported.
 const maxMalformedValueCount = 3
 
@@ -177,8 +180,14 @@ func (s *StagingLoader) DropStaging() error {
 	if err = s.Store.ID.AnalyzeSwappedTables(s.Ctx, conn); err != nil && !sessionerror.IsRejection(err) { // autovacuum also analyzes them
 		return err
 	}
+	// Deleting large files delays the flushes of the prepared transactions, which the stream awaits.
+	for len(s.StatusTracker.GetSettings().PreparesToResend) > 0 {
+		if task.Sleep(s.Ctx, resendCheckInterval) != nil {
+			return nil
+		}
+	}
 	for delay := time.Second; ; delay = min(2*delay, time.Hour) {
-		if err = s.Store.ID.DropAllStaging(s.Ctx, conn); !sessionerror.IsRejection(err) {
+		if err = s.Store.ID.DropAllStagingAndLeave(s.Ctx, conn); !sessionerror.IsRejection(err) {
 			return err
 		}
 		s.StatusTracker.HasManyStagingTables.Store(false)

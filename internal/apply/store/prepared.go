@@ -157,15 +157,11 @@ func (s *Store) RollBackPrepared(ctx context.Context, isSelected func(pg.LSN) bo
 		return nil, err
 	}
 	for lsn, gid := range prepared {
-		if !isSelected(lsn) {
-			continue
+		if isSelected(lsn) {
+			gids = append(gids, gid)
 		}
-		if err := s.EndPrepared(ctx, gid, false); err != nil {
-			return gids, err
-		}
-		gids = append(gids, gid)
 	}
-	return gids, nil
+	return s.rollBackConcurrently(ctx, gids)
 }
 
 // listDuplicatePrepares returns the transactions whose GID exists twice. A restart can restore one that a crash has

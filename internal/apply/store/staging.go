@@ -136,16 +136,26 @@ const MaxDropCount = 100
 
 // DropStaging removes staging tables, unless a swap has renamed them, and their records.
 func DropStaging(ctx context.Context, conn *pgx.Conn, all ...*Staging) error {
+	return dropStaging(ctx, conn, all, "")
+}
+
+// dropStaging runs finalSQL at the end of its last transaction.
+func dropStaging(ctx context.Context, conn *pgx.Conn, all []*Staging, finalSQL string) error {
+	remainingCount := len(all)
 	for chunk := range slices.Chunk(all, MaxDropCount) {
 		var tables, names []string
+		var suffix string
+		if remainingCount -= len(chunk); remainingCount == 0 {
+			suffix = finalSQL
+		}
 		for _, staging := range chunk {
 			tables = append(tables, staging.GetTableName().Quote(), staging.GetKeyTableName().Quote(), staging.GetPendingTableName().Quote(), staging.GetStoredKeyTableName().Quote())
 			names = append(names, pg.QuoteLiteral(staging.Name))
 		}
 		_, err := conn.Exec(ctx, fmt.Sprintf(`SET LOCAL synchronous_commit = off; DROP TABLE IF EXISTS %s;
 			DELETE FROM pgfanout.copy_ranges WHERE name IN (%s); DELETE FROM pgfanout.copy_tables WHERE name IN (%[2]s);
-			DELETE FROM pgfanout.unlogged_copy_tables WHERE name IN (%[2]s)`,
-			strings.Join(tables, ", "), strings.Join(names, ", ")))
+			DELETE FROM pgfanout.unlogged_copy_tables WHERE name IN (%[2]s); %s`,
+			strings.Join(tables, ", "), strings.Join(names, ", "), suffix))
 		if err != nil {
 			return err
 		}
@@ -176,15 +186,21 @@ func (id ID) AnalyzeSwappedTables(ctx context.Context, conn *pgx.Conn) error {
 
 // DropAllStaging removes whatever the subscription's copies have staged.
 func (id ID) DropAllStaging(ctx context.Context, conn *pgx.Conn) error {
+	return id.dropAllStaging(ctx, conn, "")
+}
+
+// DropAllStagingAndLeave is DropAllStaging for a connection that has joined a session. It leaves that session just before its last commit,
+// which deletes the files. A backend cannot be terminated meanwhile, and so would delay the next fence by seconds for each gigabyte.
+func (id ID) DropAllStagingAndLeave(ctx context.Context, conn *pgx.Conn) error {
+	return id.dropAllStaging(ctx, conn, fmt.Sprintf("SELECT pg_catalog.pg_advisory_unlock_shared(%d)", id.getLockKey(lockFence, 0)))
+}
+
+func (id ID) dropAllStaging(ctx context.Context, conn *pgx.Conn, finalSQL string) error {
 	all, err := id.ListStaging(ctx, conn)
-	if err != nil || len(all) == 0 {
+	if err != nil {
 		return err
 	}
-	if err = DropStaging(ctx, conn, all...); err != nil {
-		return err
-	}
-	_, err = conn.Exec(ctx, deleteUnusedSnapshotsSQL, id)
-	return err
+	return dropStaging(ctx, conn, all, strings.ReplaceAll(deleteUnusedSnapshotsSQL, "$1", fmt.Sprint(id))+";"+finalSQL)
 }
 
 // HasStaging reports whether the subscription has a staging table.
