@@ -13,7 +13,7 @@ start_replication
 stop_applier; echo 'max_copy_rate = "4KiB"' >>pgfanout.toml; start_applier
 query_publisher "INSERT INTO payments VALUES (0)"
 wait_for_subscriber 30 || fail_setup "first payment"
-query_publisher "ALTER PUBLICATION p SET TABLE orders WHERE (region = 0), payments" "INSERT INTO payments SELECT generate_series(1, 100)"
+query_publisher "ALTER PUBLICATION p SET TABLE orders WHERE (region % 100 = 0), payments" "INSERT INTO payments SELECT generate_series(1, 100)"
 wait_until 20 has_state copying || fail_setup "start of the copy"
 is_control || { sleep 3; stop_applier; start_applier; }
 start_prometheus "$RELAY_METRICS" "$APPLIER_METRICS"

@@ -19,7 +19,7 @@ if is_control; then
   query_subscriber "CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(1); RETURN NEW; END'" \
     "CREATE TRIGGER delay_row BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION delay_row()" "ALTER TABLE payments ENABLE ALWAYS TRIGGER delay_row"
 else
-  query_publisher "ALTER PUBLICATION p SET TABLE orders WHERE (region = 0), payments"
+  query_publisher "ALTER PUBLICATION p SET TABLE orders WHERE (region % 100 = 0), payments"
 fi
 query_publisher "INSERT INTO payments SELECT generate_series(1, 100)"
 wait_until 45 has_series 'ALERTS{alertstate="firing"}' || has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM payments" 101 ||
