@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"sync"
@@ -71,9 +72,15 @@ func encodeBlock(messages []byte, flags blockFlags, lastLSN pg.LSN) []byte {
 // packingPool holds the buffers in which appendPayload packs headers. Readers share the messages, so those must not change.
 var packingPool = sync.Pool{New: func() any { return new([]byte) }}
 
+var endMessage = entry.AppendEnd(nil)
+
 func appendPayload(dst, messages []byte) []byte {
 	if len(messages) > 2*defaultBlockSize { // a wide row or a schema
 		return compression.Compress(dst, messages)
+	}
+	// Such a block is a part of a bulk load, whose rate zstd would limit.
+	if !bytes.HasSuffix(messages, endMessage) && len(messages) > defaultBlockSize/2 {
+		return compression.CompressFast(dst, messages)
 	}
 	packed := packingPool.Get().(*[]byte)
 	defer packingPool.Put(packed)

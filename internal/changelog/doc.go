@@ -26,8 +26,8 @@
 //	| checksum u32 | flags u8 | size u32 | stored u32 | last LSN u64 | payload sum u32 | payload |
 //	+--------------+----------+----------+------------+--------------+-----------------+---------+
 //
-// The checksum covers the block's offset and the rest of the header. The payload is a zstd frame
-// of stored bytes that decodes to size bytes of whole messages. Last LSN is the EndLSN of
+// The checksum covers the block's offset and the rest of the header. The payload (package compression)
+// has stored bytes, and decodes to size bytes of whole messages. Last LSN is the EndLSN of
 // the last entry that begins in or before the block. A block either ends with an End message or
 // contains none. The first block of a segment is not part of any entry: it holds a complete Schema
 // message and the Table messages in force.
