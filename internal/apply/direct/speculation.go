@@ -23,7 +23,7 @@ import (
 const (
 	// maxSpeculationCount limits the memory and the connections of the transactions that are written at the same time.
 	maxSpeculationCount = 8
-	// workersPerSpeculation keeps their connections, two for each, below half of those of the session's workers.
+	// workersPerSpeculation keeps their connections, up to three for each, below those of the session's workers.
 	workersPerSpeculation = 4
 )
 
