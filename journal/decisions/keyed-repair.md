@@ -16,3 +16,11 @@ Integer, UUID and plain text keys are formatted locally, where the publisher had
 A keyed repair does not record the table's files as accepted, so it hides no local `TRUNCATE`.
 
 [`resync --rewind`](rewind.md) does use a keyed copy, because no log has the rows at its position.
+
+## Behind a backlog
+
+Single runs on a busy machine, behind 10 million inserted rows: `repair --table` took 56 s with a peak of 286 MiB, against 228 MiB behind one million.
+`--key` converted every value of every pending row before it compared the key. It now rejects a change by one column, and needed 7 s of CPU time; `--conflict` needed 6 s.
+It reads the log twice, because a PREPARE precedes its verdict, and so still misses 2 s behind such a backlog. The relay would have to select the changes, which was not built.
+
+`--key` and `--conflict` use the write path of the full `repair`, so there is no second one to delete.

@@ -18,7 +18,7 @@ The Copy entry is still the only commit of a row, and no phase was added to `cop
 | An added, empty table | Pending keys as for any table, or the entry's changes go directly to the table | Directly, as in a first copy. That also covers a table without a key, so the swap beside the stream and its retries were deleted. |
 | Exchanged unique values and identity columns | A keyed variant of the reinsertion, or the full merge | The keyed merge runs in a subtransaction, checks that no key is left, and otherwise falls back to the full merge. The reinsertion joins `WITH` queries, and is quadratic with nested loops. |
 | Which tables | Only large tables, or all | All, up to 50. There is no threshold to tune, and the scenarios with small tables run the path. |
-| Progress of the comparison | Chunks with index lookups, or one hash join | One join, without an estimate. Lookups read randomly once the table exceeds the memory, and a scan in chunks can miss a row that a local `UPDATE` moves. |
+| Progress of the comparison | Chunks with index lookups, or one hash join | One join. Lookups read randomly once the table exceeds the memory, and a scan in chunks can miss a row that a local `UPDATE` moves. For the remaining time, the two scans and the join each raise an `INFO` message for a random row in 1,000. A cursor would show nothing until the hash join has partitioned both tables. |
 
 The early insertion changes no committed row, so the saved rows need no new rule. A row whose `xmin` is the open transaction has only staged values and defaults, and is deleted without saving.
 
@@ -58,7 +58,7 @@ The applier and the relay were killed, and the subscriber was crashed, in every 
 |---|---|
 | With a second unique index, one key that the stream changed after the snapshot made the early insertion fail, so all missing rows were inserted during the pause. | The insertion has `ON CONFLICT DO NOTHING` for such a table, and the key stays pending. PostgreSQL rejects that clause beside a deferrable constraint or a rule, so those tables keep the fallback. |
 | In an empty partition, the lookup of the early insertion used another index that starts with a key column. 2,000 rows read 1,999,000 index entries, and one copy of 200,000 rows had not ended after 100 s. | The statement completes its lookups before it inserts. The stream's ordered lookup was not tried, because this plan is correct for the size that the lookups now see. |
-| The stream deletes a key after the snapshot, the early insertion adds it, and the stream inserts it again and waits. With 300 hot keys, one copy used up its three attempts. | Not changed. The copy is correct, but the pause then includes the missing rows. The manual names the case. |
+| The stream deletes a key after the snapshot, the early insertion adds it, and the stream inserts it again and waits. With 300 hot keys, one copy used up its three attempts. | Fixed later; see [keys that the stream inserts again](#keys-that-the-stream-inserts-again). |
 
 The tests of the swap beside the stream had been deleted with that swap. `TestOpenReaderDoesNotDelayAddedTable` covers the open reader of one of them again.
 
@@ -73,4 +73,36 @@ Each cell has the longest lag of another table, and in parentheses the duration 
 | 2 | 5.41 (226) | 8.22 (294) | 2.23 (88) |
 | 3, with a busy host | 3.87 (296) | 2.05 (402) | 3.28 (138) |
 
-The relay used at most 284 MiB, and the applier 152 MiB. The remaining pause has not been profiled.
+The relay used at most 284 MiB, and the applier 152 MiB.
+
+## The profile of that pause
+
+I logged every slow statement of the subscriber, first at 0.1, 4 and 8 million rows in memory on a busy machine, and then at 20 million rows on the disk of an idle one.
+
+**My first guess was wrong.** I expected scans of dead rows, which the open transaction keeps from being pruned. They exist, in `pgfanout.positions`, but cost 35 to 65 ms a session.
+At 100,000 rows the pause was already 2.0 s, and at 8 million 2.0 s (single runs, busy). Most of it did not depend on the table at all.
+
+| Cause | Measured | Change |
+|---|---|---|
+| The Copy entry began a new session. With 5,000 prepared transactions, a recovery reads `pg_locks` several times, and all connections start cold. | 0.47 s, and about 0.15 s of cold plans in the entry (busy) | The session replaces only its stream, as it does for a failed relay. The Copy entry now starts 0.05 to 0.09 s after the last commit (idle, 20 million rows). |
+| The 200 transactions that wrote the table were rolled back one after another, each with a flush, on a disk that the copy's WAL and checkpoints kept busy. | 2.0 to 2.6 s for the entry, although no statement exceeded 0.25 s (idle, 20 million rows). In memory it took 0.2 s, which hid the cause. | Up to 24 connections share their flushes. They hold a lock that every fence terminates, because a late rollback could end a transaction that the next session has prepared again. |
+| The commit of `DROP TABLE` deletes the staging table's files, and cannot be terminated. The next fence waited for it, and the flushes of the resent PREPAREs were slow meanwhile. | 1.3 and 4.3 s | That backend leaves the fence just before its commit, and starts after the PREPAREs. |
+| The passes ended at the first one that was not shorter than its predecessor, so one checkpoint could leave the Copy entry seconds of changes. | By reading; it may explain the earlier 8.2 and 9.5 s, which did not recur | `passes.go` continues after a slow pass. |
+| For an added table, each pass tested again that the table is empty, by a scan of the uncommitted rows. | 0.16 s for each pass at 4 million rows (busy) | The test is omitted during a preinstallation. |
+
+The session after the Copy entry remains. Continuing there too would need the resent PREPAREs, the table cache and the copy's tasks to be reset in place.
+
+## Keys that the stream inserts again
+
+The stream deletes a key after the snapshot, the early insertion adds it, and the stream's next `INSERT` waits for the open transaction. Deleting the early row does not help: a unique check waits for the inserting transaction regardless.
+
+| Option | Result |
+|---|---|
+| The stream records its deleted keys in a table | Rejected by reading: it adds work to every batch, and prepared transactions would lock that table. |
+| The early insertion omits the keys that a refresh has ever changed | Rejected: at 3,000 updates a second, the pause would include 600,000 rows after 200 s. |
+| **A row is inserted only if it was absent at a time between two snapshots, and the refresh between them has not changed its key** | Chosen. The first insertion omits the stored keys, which it records one pass earlier. A later pass inserts a new key one pass after its refresh, and replaces its own rows at once. |
+
+`TestEarlyInsertionOmitsKeysOfStream` toggles 150 keys. One case has no solution: if a unique index of the subscriber lacks the filter's columns, an order that moves into the earlier filter must become visible
+at once, and meets its uncommitted copy. The manual names it.
+
+[Changed filters](changed-filters.md) has the rows that leave the earlier filter, and the narrower filter.

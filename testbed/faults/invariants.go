@@ -83,7 +83,11 @@ func (a *actor) verifyAndRepair() error {
 	if err := verify(exitCodeDifferent, 0); err != nil {
 		return err
 	}
-	if err := a.runCommand(a.ctx, append([]string{"repair"}, arguments...)...); err != nil {
+	selection := arguments
+	if a.random.IntN(2) == 0 {
+		selection = []string{subscriber.Name, "--table", "history.conflict", "--key", fmt.Sprint("id=", key)}
+	}
+	if err := a.runCommand(a.ctx, append([]string{"repair"}, selection...)...); err != nil {
 		return err
 	}
 	return verify(0, exitCodeDifferent)

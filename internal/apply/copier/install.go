@@ -158,7 +158,8 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 	if table.isKeyed {
 		return getBlockSQL(""), nil
 	}
-	if table.hasMovedRows = false; !r.policy.IsInitial && target.NewCopyGenerator(destination).HasUnpublishedColumns() {
+	// After a resync or a rewind, nothing shows which keys the moved rows have.
+	if table.hasMovedRows = false; !r.policy.IsInitial && !r.policy.IsRewound && target.NewCopyGenerator(destination).HasUnpublishedColumns() {
 		if table.hasMovedRows, err = r.getMovedRows(destination).HasRows(ctx, conn); err != nil {
 			return "", err
 		}

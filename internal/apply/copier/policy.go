@@ -17,6 +17,8 @@ import (
 type Policy struct {
 	StoreID   store.ID
 	IsInitial bool // the subscriber has no position
+	// IsRewound reports that the subscriber may have commits which a failover has erased.
+	IsRewound bool
 	// KeepsPartitions reports removed_partitions = "keep", and DropsTables schema_changes = "all".
 	KeepsPartitions, DropsTables bool
 	// IsRequested reports whether an operator has asked to replace the rows of a table.

@@ -117,7 +117,7 @@ func (s *StagingLoader) StageTables(attempt *CopyAttempt) error {
 	staged, err := copier.Load(s.Ctx, copier.Options{
 		Subscription: s.Subscription.Name, Client: s.Relay.GetClient(), Subscriber: s, Conn: conn, Logger: s.Logger, Progress: &s.StatusTracker.Copy,
 		Policy: copier.Policy{
-			StoreID: s.Store.ID, IsInitial: isInitial, IsRequested: isRequested,
+			StoreID: s.Store.ID, IsInitial: isInitial, IsRewound: len(s.Settings.RewoundTables) > 0, IsRequested: isRequested,
 			KeepsPartitions: s.Subscription.KeepsPartitions(), DropsTables: s.Subscription.GetSchemaChanges() == config.SchemaChangesAll,
 		},
 		Preinstaller: s.Preinstaller, PendingCopies: s.Settings.CopyTables, IsDeparted: s.IsDeparted, HasEntryFailed: attempt.hasEntryFailed,
