@@ -90,6 +90,9 @@ At 100,000 rows the pause was already 2.0 s, and at 8 million 2.0 s (single runs
 | The passes ended at the first one that was not shorter than its predecessor, so one checkpoint could leave the Copy entry seconds of changes. | By reading; it may explain the earlier 8.2 and 9.5 s, which did not recur | `passes.go` continues after a slow pass. |
 | For an added table, each pass tested again that the table is empty, by a scan of the uncommitted rows. | 0.16 s for each pass at 4 million rows (busy) | The test is omitted during a preinstallation. |
 
+The run on the idle machine preceded the second and third change. It was a single run of three scenarios side by side on one disk, without a baseline, and its longest lags were 3.46 s (added table, copied in 250 s),
+4.31 s (`resync --table`, 107 s), 3.25 s (widened filter, 319 s) and 3.09 s (added region with moved and reinserted rows, 240 s). To measure the present code, run `bin/testbed bench 'pause-*' --scale 10 --skip-built-in`.
+
 The session after the Copy entry remains. Continuing there too would need the resent PREPAREs, the table cache and the copy's tasks to be reset in place.
 
 ## Keys that the stream inserts again
