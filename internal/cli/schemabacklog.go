@@ -36,7 +36,12 @@ func compareSchemaAfterBacklog(ctx context.Context, cfg *config.Config, subscrip
 		return nil, err
 	}
 	defer collector.Relays.Close()
-	b := schemaBacklog{collector: collector, subscription: subscription, timeout: timeout}
+	b := schemaBacklog{collector: collector, subscription: new(*subscription), timeout: timeout}
+	// The backlog has the slot's publications, also if the file has others.
+	collector.IgnoresPublications = true
+	if publications := collector.ReadSlotPublications(ctx, subscription.Name); publications != nil {
+		b.subscription.Publications = publications
+	}
 	applied, backlogErr := b.waitForBacklog(ctx)
 	result, err := compareSchema(ctx, cfg, subscription)
 	if err != nil || len(result.Differences) == 0 {
@@ -75,9 +80,6 @@ func (b schemaBacklog) waitForBacklog(ctx context.Context) (*appliedSchema, erro
 		return nil, nil
 	} else if err != nil || progress.Generation == 0 {
 		return nil, err
-	}
-	if needsResync := b.collector.CheckPublications(ctx, b.subscription) != nil; needsResync {
-		return nil, nil
 	}
 	lsn, err := readCurrentLSN(ctx, b.collector.Config)
 	if err != nil {

@@ -57,6 +57,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	w.writeGauge("pgfanout_relay_checkpoint_lsn", "The position of the latest checkpoint.", float64(local.CheckpointLSN))
 	w.writeGauge("pgfanout_relay_floor_lsn", "The oldest position that the relay serves.", float64(local.FloorLSN))
 	w.writeGauge("pgfanout_relay_log_size_bytes", "The size of the change log.", float64(local.LogSize))
+	w.writeGauge("pgfanout_relay_erased_log_size_bytes", "The size of the erased entries that are kept for a rewind.", float64(c.relay.store.ErasedLogs.GetSize()))
 	w.writeGauge("pgfanout_relay_max_log_size_bytes", "The effective max_log_size.", float64(local.MaxLogSize))
 	w.writeGauge("pgfanout_relay_max_slot_lag_bytes", "The effective max_slot_lag.", float64(local.MaxSlotLag))
 	w.writeGauge("pgfanout_relay_streams", "The open streams to appliers.", float64(len(c.relay.streams.listStreams())))

@@ -1,12 +1,15 @@
 package relay_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"pgfanout/internal/protocol"
+	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
 
@@ -280,4 +283,55 @@ func TestRewindUsesRelayWithErasedLog(t *testing.T) {
 	if saved := regional.MustQueryText(t, "SELECT string_agg(row_text, ' ') FROM pgfanout.saved_rows"); !strings.Contains(saved, `(1,1,"code 1",1)`) {
 		t.Fatalf("expected the erased row among the saved ones, actual %s", saved)
 	}
+}
+
+// No erased commit has changed a row of the slice, so the stream needs no copy.
+func TestRewindOfVerdictsOnly(t *testing.T) {
+	t.Parallel()
+	f := startRewindFixture(t, 1, false)
+	f.execEach("BEGIN; INSERT INTO untouched VALUES (1); PREPARE TRANSACTION 'published'", "BEGIN; INSERT INTO private VALUES (1); PREPARE TRANSACTION 'private'")
+	f.eraseCommits("COMMIT PREPARED 'private'", "ROLLBACK PREPARED 'published'", "BEGIN; INSERT INTO untouched VALUES (2); PREPARE TRANSACTION 'erased'")
+	requireContains(t, f.MustRunCommand(t, "resync", "whole", "--rewind"), "erased commits: 0; erased prepared transactions, rolled back: 1")
+	f.finishRewind()
+	f.whole.RequirePreparedGIDs(t, "published")
+	f.execEach("COMMIT PREPARED 'published'", "INSERT INTO untouched VALUES (2)")
+	f.RequireConverged(t)
+	f.requireText("1", "SELECT count(*) FROM pgfanout.copies")
+}
+
+// The second standby lacks commits that the first rewind has kept, and that rewind has not been copied yet.
+func TestRewindAfterSecondFailover(t *testing.T) {
+	t.Parallel()
+	f := startRewindFixture(t, 1, false)
+	first := f.standby
+	server, err := f.Publisher.Server.StartStandby(t.Context(), "second", pgserver.Options{})
+	requireNoError(t, err)
+	server.CloseAfterTest(t)
+	second := topology.Database{Server: server, DatabaseName: first.DatabaseName}
+	hosts := []*pgserver.Server{f.Publisher.Server, first.Server, server}
+	f.Keys["publisher"].(topology.Keys)["dsn"] = fmt.Sprintf("%s host=%s,%s,%s port=%d,%d,%d", f.Publisher.GetDSN(),
+		hosts[0].Host, hosts[1].Host, hosts[2].Host, hosts[0].Port, hosts[1].Port, hosts[2].Port)
+	requireNoError(t, errors.Join(f.WriteConfig(), f.Relays[0].Stop(t.Context()), f.Relays[0].Start()))
+	waitForQuery(t, second, "1", "SELECT count(*) FROM pg_replication_slots")
+	waitForCheckpoint(t, f.Topology, f.Relays...)
+	f.whole.MustExec(t, "UPDATE shipment SET weight = -1 WHERE id = 99")
+
+	disconnectStandby(t, f.Topology, second)
+	f.execEach("UPDATE shipment SET weight = 1 WHERE id = 1", "INSERT INTO archive VALUES (3)", "UPDATE rate SET price = 0")
+	f.eraseCommits("INSERT INTO shipment VALUES (101, 1, 'erased', 0)", "INSERT INTO archive VALUES (4)")
+	f.whole.Applier.Kill()
+	f.MustRunCommand(t, "resync", "whole", "--rewind")
+	f.Publisher.Server.Kill()
+	// The promotion selects a timeline above that of the first standby.
+	history, err := os.ReadFile(filepath.Join(first.Server.DataDirectory, "pg_wal", "00000002.history"))
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(server.DataDirectory, "pg_wal", "00000002.history"), history, 0o644)))
+	promoteStandby(t, f.Topology, second)
+	waitForStatus(t, f.Relays[0], "timeline 3", func(status *protocol.Status) bool { return status.Relay.Timeline == 3 })
+	f.MustRunCommand(t, "resync", "whole", "--rewind")
+	f.finishRewind()
+	f.requireSavedRows("archive", "erased (3); erased (4)")
+	f.requireSavedRows("shipment", `erased (1,1,"code 1",1,); erased (101,1,erased,0,)`)
+	f.requireText("-1", "SELECT weight FROM shipment WHERE id = 99")
+	f.whole.MustExec(t, "UPDATE shipment SET weight = 0 WHERE id = 99")
+	f.RequireConverged(t)
 }

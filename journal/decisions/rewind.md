@@ -33,9 +33,17 @@ needs no copy. Without a key it deletes the newest of equal rows, and copies the
 
 **Erased DDL.** The first check passed the Schema messages to a filter, and looked for output. `ADD COLUMN` has none until its `AddedColumnValue` message. The check now also compares the targets.
 
+## Tests
+
+The fault campaign rewinds each subscriber that has an erased commit. It kills the first command within 300 ms, and then disturbs the copy. Two runs with 24 failovers and restores rewound 26 subscribers without a violation.
+32 rewinds were refused, because of the workload's migrations, or because the fault had killed the only relay with the erased entries.
+
+In one run on a busy machine, the command took 1.4 s for 250,000 erased rows in three tables with 4 million rows, and the applier 29 s with 133,000 later changes. The relay used 232 MiB, and the applier 176 MiB, including the load of those tables.
+
 ## Limits
 
 - An erased schema change in the slice, also a new partition, needs a full `resync`.
 - A relay serves its newest entries before it syncs them. If all relays that had the subscriber's last transaction were killed with the publisher, there is no proof.
 - Without a checkpoint from before the fork, the relays start a new change log, and no subscriber can be rewound.
 - The Copy entry applies all commits since the failover in one transaction, so the rewind takes longer the later it is run.
+- A keyed merge saves the rows of later changes as any automatic copy does, beyond 262,144 keys. It could instead save only the stored rows at keys that those changes have inserted.

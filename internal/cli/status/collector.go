@@ -29,6 +29,8 @@ type Collector struct {
 	Names []string
 	// RequiresCurrentPrimary makes a wait fail if neither it nor a relay can tell which host is the primary.
 	RequiresCurrentPrimary bool
+	// IgnoresPublications lets a wait succeed although a slot has other publications than Config.
+	IgnoresPublications bool
 
 	firstWaitTime   time.Time
 	primary         publisher.HostStatus // as last read
@@ -92,6 +94,14 @@ func (c *Collector) addSubscriberState(ctx context.Context, subscription *Subscr
 	}
 	subscription.PreparedCount = len(progress.Prepared)
 	subscription.Prepared = append(subscription.Prepared[:0], progress.Prepared...)
+}
+
+// ReadSlotPublications returns nil if no relay knows the subscription.
+func (c *Collector) ReadSlotPublications(ctx context.Context, name string) []string {
+	if slot := c.Collect(ctx).GetSubscription(name).view.SlotStatus; slot != nil {
+		return slot.Publications
+	}
+	return nil
 }
 
 // CheckPublications refuses a configuration that describes another slice than the one that the subscriber receives.

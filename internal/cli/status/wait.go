@@ -166,7 +166,7 @@ func (c *Collector) findPending(report *Report, expected waitPosition) (worst *W
 		}
 		cause := subscription.checkApplied(expected)
 		// The relay's file may be another one, or may not have been loaded yet.
-		if cause == nil && !configured.HasPublications(subscription.view.Publications) {
+		if cause == nil && !c.IgnoresPublications && !configured.HasPublications(subscription.view.Publications) {
 			cause = fmt.Errorf("the slot has publications = %q, but this configuration file has %q", subscription.view.Publications, configured.Publications)
 		}
 		if cause == nil && subscription.ConfirmedLSN < subscription.view.SwitchLSN {

@@ -33,7 +33,7 @@ var remedies = map[Code]remedy{
 	CodeUnknownDefault:    {"run VACUUM FULL on the column's table on the publisher", commandResync},
 	CodeRowTooLarge:       {"delete the row or make it smaller on the publisher", commandResync},
 
-	CodeMissingPublication: {"create it on the publisher or remove it from the subscription", commandResync},
+	CodeMissingPublication: {"remove it from the subscription, which needs nothing else; or create it on the publisher", commandResync},
 	CodeUnsupportedType:    {"set the column to NULL or omit it from the publication", commandResync},
 	CodeOutdatedExtension:  {"update the extension on the publisher", commandCheck},
 	CodeRowFilter:          {"correct the filter or the row on the publisher", commandResync},
