@@ -3,6 +3,7 @@ package relay_test
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strings"
@@ -146,11 +147,6 @@ func TestRewindCopiesOnlyChangedKeys(t *testing.T) {
 		"INSERT INTO shipment VALUES (101, 1, 'another', 0), (103, 1, 'retried', 0)", "UPDATE shipment SET weight = 3 WHERE id IN (2, 6)",
 		"UPDATE shipment SET id = 107 WHERE id = 7", "DELETE FROM stop WHERE shipment = 4", "INSERT INTO untouched VALUES (1)",
 		"BEGIN; INSERT INTO untouched VALUES (2); PREPARE TRANSACTION 'erased'")
-	// The relays must retain the log of the lost slots.
-	for range 3 {
-		f.execEach("INSERT INTO untouched SELECT (random() * 2e9)::int FROM generate_series(1, 20000) ON CONFLICT DO NOTHING")
-		waitForCheckpoint(t, f.Topology, f.Relays...)
-	}
 	status, err := f.RunCommand(t.Context(), "status")
 	requireNoError(t, err)
 	requireContains(t, status.Stdout, "pgfanout resync whole --rewind")
@@ -178,10 +174,6 @@ func TestRewindCopiesOnlyChangedKeys(t *testing.T) {
 	f.RequireConverged(t)
 	f.whole.RequirePreparedGIDs(t)
 	requireContains(t, f.MustRunCommand(t, "resync", "whole", "--rewind"), "has no erased transaction")
-
-	for _, relay := range f.Relays {
-		waitForStatus(t, relay, "no erased log", func(status *protocol.Status) bool { return len(status.Relay.ErasedRanges) == 0 })
-	}
 }
 
 // The tables have no key, or keep rows that the publisher has deleted, so no copy could correct them without a loss.
@@ -193,6 +185,13 @@ func TestRewindRevertsInsertions(t *testing.T) {
 		"INSERT INTO archive VALUES (3), (4)", "INSERT INTO event VALUES ('erased')")
 	f.execEach("INSERT INTO scan VALUES ('later')", "INSERT INTO archive VALUES (4), (5)", "DELETE FROM archive WHERE id = 5")
 	f.whole.MustExec(t, "UPDATE event SET payload = 'edited' WHERE payload = 'erased'")
+	waitForQuery(t, f.Publisher, "lost", "SELECT state FROM pgfanout.slots")
+	// The relay must retain the log of the lost slot.
+	for range 3 {
+		f.execEach("INSERT INTO untouched SELECT (random() * 2e9)::int FROM generate_series(1, 20000) ON CONFLICT DO NOTHING")
+		lsn := markPosition(t, f.Topology)
+		waitForStatus(t, f.Relays[0], "a later oldest active LSN", func(status *protocol.Status) bool { return status.Relay.OldestActiveLSN >= lsn })
+	}
 	requireContains(t, f.MustRunCommand(t, "resync", "whole", "--rewind"), "table public.scan: discarded rows: 4")
 	f.finishRewind()
 	f.requireText("1 2 4 5", "SELECT string_agg(id::text, ' ' ORDER BY id) FROM archive")
@@ -202,6 +201,7 @@ func TestRewindRevertsInsertions(t *testing.T) {
 	f.requireSavedRows("event", "deleted (edited)")
 	f.whole.MustExec(t, "DELETE FROM archive WHERE id IN (1, 5)")
 	f.RequireConverged(t)
+	waitForStatus(t, f.Relays[0], "no erased log", func(status *protocol.Status) bool { return len(status.Relay.ErasedRanges) == 0 })
 }
 
 // Each table needs a copy of all its rows for another reason.
@@ -239,26 +239,27 @@ func TestRewindRefusesErasedSchemaChange(t *testing.T) {
 	}
 }
 
-// Relay 1 misses the erased commits, and relay 2 later loses them.
+// The relay that the applier of "whole" tries first misses the erased commits, and the other one later loses them.
 func TestRewindUsesRelayWithErasedLog(t *testing.T) {
 	t.Parallel()
 	f := startRewindFixture(t, 2, true)
-	regional := f.Subscribers[1]
+	firstIndex := crc32.ChecksumIEEE([]byte("whole")) % 2
+	regional, lacking, keeping := f.Subscribers[1], f.Relays[firstIndex], f.Relays[1-firstIndex]
 	for _, subscriber := range f.Subscribers {
 		subscriber.MustExec(t, "UPDATE shipment SET weight = -1 WHERE id = 99")
 	}
 	disconnectStandby(t, f.Topology, f.standby)
-	f.Relays[0].Kill()
+	lacking.Kill()
 	f.execEach("UPDATE shipment SET weight = 1 WHERE id = 1")
 	for _, subscriber := range f.Subscribers {
 		waitForQuery(t, subscriber.Database, "1", "SELECT weight FROM shipment WHERE id = 1")
 	}
 	f.failOver()
-	requireNoError(t, f.Relays[0].Start())
+	requireNoError(t, lacking.Start())
 	waitForCheckpoint(t, f.Topology, f.Relays...)
-	f.Relays[1].Kill()
+	keeping.Kill()
 	f.requireRefusal("does not have the subscriber's last transaction")
-	requireNoError(t, f.Relays[1].Start())
+	requireNoError(t, keeping.Start())
 	waitForCheckpoint(t, f.Topology, f.Relays...)
 
 	// The first attempt stands for a command that is killed after the relay has rewound the slot.
@@ -275,9 +276,9 @@ func TestRewindUsesRelayWithErasedLog(t *testing.T) {
 	f.requireText("0 -1", "SELECT string_agg(weight::text, ' ' ORDER BY id) FROM shipment WHERE id IN (1, 99)")
 	f.whole.MustExec(t, "UPDATE shipment SET weight = 0 WHERE id = 99")
 
-	f.Relays[1].Kill()
-	requireNoError(t, os.RemoveAll(filepath.Join(f.Relays[1].DataDirectory, "erased")))
-	requireNoError(t, f.Relays[1].Start())
+	keeping.Kill()
+	requireNoError(t, os.RemoveAll(filepath.Join(keeping.DataDirectory, "erased")))
+	requireNoError(t, keeping.Start())
 	f.finishRewind()
 	f.RequireConverged(t)
 	if saved := regional.MustQueryText(t, "SELECT string_agg(row_text, ' ') FROM pgfanout.saved_rows"); !strings.Contains(saved, `(1,1,"code 1",1)`) {
