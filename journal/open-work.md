@@ -82,7 +82,7 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - The fixes that the independent tests produced have not been tested independently in turn.
 - The history checker has not been run independently against the promises since these changes.
 - No independent test has covered the name guards, the reuse of TOAST OIDs, `repair --key`, parallel conversion in the relay, executor calls of several statements, or the routing to many subscriptions.
-  The pgoutput server had 9 minutes, pending keys and the wait for standbys about 20 each.
+  The pgoutput server had 9 minutes, all before its messages, origins and SQL functions; pending keys and the wait for standbys about 20 each.
 - Disabling the condition on deferred rows in the decoder's `release.go` fails none of its new tests.
 - Changed expectations that nobody has checked: segments that are filled instead of switched, and `trusted_archive_lsn`, in the archive tests.
 - The fault campaign has no fault for the write fence, the publisher's epoch, changed files or column identities. Its `outlast-retained-wal` fault has not run since the last change of the archive's checks.

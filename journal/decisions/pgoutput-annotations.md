@@ -75,6 +75,7 @@ Ten guards were disabled one at a time, and each made a test in `testbed/consume
 
 Built-in subscribers on 15, 17 and 18, with `two_phase`, `streaming`, `binary` and `origin = none`, ran for 31 minutes beside `pg_recvlogical`, through 246 kills and stops of relays and subscribers.
 Their rows were equal at the end, and `pg_recvlogical` had the same 871,498 rows and messages as a real slot, in the same order, apart from repetitions.
+A second run of 30 minutes added the packed headers, an applier, and the three SQL functions after each of 235 faults, with the same result. Neither run had a failover of the publisher, or DDL other than TRUNCATE.
 
 ## Limits
 
