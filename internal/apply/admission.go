@@ -27,6 +27,9 @@ func (s *session) openAdmittedStore(ctx context.Context, conn *pgx.Conn) (*store
 	if err != nil {
 		return nil, err
 	}
+	if found.IsCurrent() {
+		return found, nil
+	}
 	return store.Open(ctx, conn, s.subscription.Name)
 }
 

@@ -118,7 +118,12 @@ type StagedTable struct {
 type SnapshotRequest struct {
 	Subscription string         `json:"subscription"`
 	Staged       []StagedTables `json:"staged"` // ends with the last snapshot from which rows were read
+	// MaxConnectionCount is the most ranges that the applier will request at once, or 0 if that is unknown.
+	MaxConnectionCount int `json:"max_connection_count,omitzero"`
 }
+
+// EfficientRangeSize is the number of bytes that the publisher reads in about the time that it needs to start a range.
+const EfficientRangeSize = 4 << 20
 
 // CopyPlan describes the tables that a subscription must copy.
 type CopyPlan struct {

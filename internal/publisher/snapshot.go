@@ -307,9 +307,11 @@ func runAtSnapshot(ctx context.Context, conn *pgx.Conn, snapshotName string, sca
 	return err
 }
 
-// CheckScan fails if CopyScan would fail before its query.
+// CheckScan returns the result of ImportSnapshot, and keeps no lock.
 func CheckScan(ctx context.Context, conn *pgx.Conn, snapshotName string, scan Scan) error {
-	return runAtSnapshot(ctx, conn, snapshotName, scan, func(Confinement) error { return nil })
+	err := ImportSnapshot(ctx, conn, snapshotName, scan)
+	_, _ = conn.Exec(ctx, "ROLLBACK") // as in runAtSnapshot
+	return err
 }
 
 // CopyRows writes the result of a query in the binary COPY format. Each call of Write receives one

@@ -39,7 +39,7 @@ func (s *server) handleSnapshot(writer http.ResponseWriter, request *http.Reques
 	// The client receives the error.
 	_ = protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
 		go s.cancelAtPrimaryChange(ctx, s.hosts.GetLastPrimary().Status.GetIncarnation(), output)
-		return active.serveSnapshot(ctx, s.copyResources, snapshotRequest.Staged, output)
+		return active.serveSnapshot(ctx, s.copyResources, &snapshotRequest, output)
 	})
 	return nil
 }
@@ -56,10 +56,10 @@ func (s *server) cancelAtPrimaryChange(ctx context.Context, incarnation pg.Incar
 }
 
 // serveSnapshot holds a snapshot until its client disconnects, another replaces it, or the stream ends.
-func (a *activeStream) serveSnapshot(ctx context.Context, resources *copysource.CopyResources, staged []protocol.StagedTables, output *protocol.Sender) error {
+func (a *activeStream) serveSnapshot(ctx context.Context, resources *copysource.CopyResources, request *protocol.SnapshotRequest, output *protocol.Sender) error {
 	go a.cancelAtEnd(ctx, output, errSnapshotEnded)
 	options := *a.options.Load()
-	options.Staged = staged
+	options.Staged = request.Staged
 	snapshot, err := copysource.TakeSnapshot(ctx, options, resources)
 	if err != nil {
 		return convertLostError(options.Relay.HandleLogError(ctx, err))
@@ -73,6 +73,7 @@ func (a *activeStream) serveSnapshot(ctx context.Context, resources *copysource.
 	if err = errors.Join(output.SendInfo(protocol.StreamInfo{}), output.SendPlan(&snapshot.Plan)); err != nil {
 		return err
 	}
+	snapshot.OpenConnections(ctx, request.MaxConnectionCount)
 	return snapshot.Hold(ctx)
 }
 

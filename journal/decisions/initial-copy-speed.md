@@ -96,3 +96,5 @@ These ran on 8 cores, where the present design itself varied between 5.5 and 13.
 | No `ANALYZE` before the swap | 0.1 to 3.5 s faster in five pairs, but the first contender of a run is usually the slowest. The statement alone takes 0.7 s. Not adopted, because readers would find a table without statistics. |
 | 4, 6 or 8 connections instead of 16 | Six seemed 32% faster in three runs, and a profile showed contention for a lock in the kernel. That was a wrong guess: in three further runs the medians were 5.7, 6.1 and 6.7 s against 6.0. |
 | An unlogged table and `SET LOGGED`, in SQL only | The load takes 1.5 s instead of 3.3 to 4.7, and the conversion 11.5 to 12.9. |
+
+[The first copy in a production setup](first-copy-in-production.md) has since found the cause of that wait for WAL, and moved `ANALYZE`.

@@ -18,7 +18,7 @@ The wait for readers remains, but its result no longer decides anything.
 **Cost.** A transaction that is prepared at the copy's position now prevents the swap, because its XID holds back `VACUUM`. It causes the same retries as a reader, and so do an open transaction that has written
 and a running `ANALYZE`.
 
-The signs of a standby still prevent a swap, though no longer for correctness: the barrier would cancel the standby's queries. Deleting those conditions from `is_swappable` is all that a swap beside a standby needs.
+The signs of a standby [no longer prevent a swap](first-copy-in-production.md).
 
 ## Independent test
 

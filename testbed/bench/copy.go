@@ -54,6 +54,9 @@ var (
 	}
 )
 
+// copyWALSize is at least the MiB of WAL that a subscriber writes in a generatedCopy of the default size.
+const copyWALSize = 6144
+
 // deviceCount is the number of values of the column device.
 const deviceCount = 100_001
 
@@ -81,7 +84,7 @@ func (c generatedCopy) run(ctx context.Context, r *runner) error {
 		}
 		tables.Publications += fmt.Sprintf("ALTER PUBLICATION everything ADD TABLE reading_%d;", index)
 	}
-	d, err := r.deploy(ctx, layout{generated: tables, subscriberCount: 1}, r.Contenders[0])
+	d, err := r.deploy(ctx, layout{generated: tables, subscriberCount: 1, serverProfile: serverProfile{subscriberWALSize: copyWALSize}}, r.Contenders[0])
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ type Tables string
 func (t Tables) FormatSQL(sql string) string { return strings.ReplaceAll(sql, "$name", string(t)) }
 
 const schemaSQL = `CREATE SCHEMA $name; CREATE TYPE $name.state AS ENUM ('open', 'closed');
-	CREATE TABLE $name.account (id int PRIMARY KEY, amount int NOT NULL, state $name.state, note text);
+	CREATE TABLE $name.account (id int PRIMARY KEY, dropped text, amount int NOT NULL, state $name.state, note text); ALTER TABLE $name.account DROP dropped;
 	CREATE TABLE $name.booking (id int NOT NULL, amount int NOT NULL, account_id int, previous_id int, note text);
 	CREATE UNIQUE INDEX booking_id ON $name.booking (id); ALTER TABLE $name.booking REPLICA IDENTITY USING INDEX booking_id;`
 

@@ -200,7 +200,9 @@ func (l *loader) runRound(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	maps.DeleteFunc(l.finished, func(name schema.TableName, table *stagedTable) bool { return !table.isStoredAs(stored[name]) })
-	stream, err := l.Client.OpenSnapshot(ctx, protocol.SnapshotRequest{Subscription: l.Subscription, Staged: l.groupBySnapshot(snapshots, stored)})
+	stream, err := l.Client.OpenSnapshot(ctx, protocol.SnapshotRequest{
+		Subscription: l.Subscription, Staged: l.groupBySnapshot(snapshots, stored), MaxConnectionCount: l.MaxConnectionCount,
+	})
 	if err != nil {
 		return nil, err
 	}

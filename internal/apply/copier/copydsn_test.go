@@ -218,14 +218,18 @@ func TestCopyReadsPrimaryIfStandbyLacksSnapshot(t *testing.T) {
 	}
 }
 
-// The rows have other TIDs on the standby, or other columns.
+// On the standby, the rows have other columns, or half of them are beyond the planned blocks.
 func TestCopyFromStandbyDetectsDDLBetweenSnapshots(t *testing.T) {
 	for _, sql := range []string{"VACUUM FULL item", "ALTER TABLE item DROP quantity"} {
 		t.Run(sql, func(t *testing.T) {
-			c := createStandbyCopy(t, topology.Options{Schema: itemSchema, PublisherSQL: largeItemRows + "DELETE FROM item WHERE id < 5000; CREATE PUBLICATION items FOR TABLE item"}, "postgres")
-			resume := c.startBehindPausedStandby()
-			c.Publisher.MustExec(t, sql)
-			resume()
+			c := createStandbyCopy(t, topology.Options{Schema: itemSchema, PublisherSQL: largeItemRows + "ALTER TABLE item SET (fillfactor = 50); CREATE PUBLICATION items FOR TABLE item"}, "postgres")
+			// The relay needs this lock between its two snapshots.
+			conn := c.Publisher.ConnectForTest(t)
+			pgserver.MustExec(t, conn, "SELECT pg_advisory_lock(1885824609, 1852798324)")
+			topology.RequireNoError(t, c.subscriber.Applier.Start())
+			waitForRow(t, c.Publisher, "pg_locks WHERE locktype = 'advisory' AND NOT granted")
+			pgserver.MustExec(t, conn, sql)
+			pgserver.MustExec(t, conn, "SELECT pg_advisory_unlock_all()")
 			c.RequireConverged(t)
 		})
 	}

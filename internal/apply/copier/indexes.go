@@ -57,7 +57,9 @@ func (i *indexer) buildIndex(ctx context.Context, table *stagedTable, sql string
 	defer i.memory.Release(memory)
 	return i.workers.useWorker(ctx, func(w *worker) error {
 		return w.runStatements(fmt.Sprintf("SET maintenance_work_mem = '%dMB'", memory),
-			fmt.Sprint("SET max_parallel_maintenance_workers = ", memory/processMemory-1), "SET default_tablespace = ''", sql)
+			fmt.Sprint("SET max_parallel_maintenance_workers = ", memory/processMemory-1),
+			// With the default of 8 MB, only a table of 6 GB would get all those workers.
+			"SET min_parallel_table_scan_size = '1MB'", "SET default_tablespace = ''", sql)
 	})
 }
 

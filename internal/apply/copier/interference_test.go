@@ -23,7 +23,7 @@ func pauseRanges(t *testing.T, subscriber *topology.Subscriber, condition string
 	_, err := store.Open(t.Context(), conn, subscriber.Name)
 	topology.RequireNoError(t, err)
 	pgserver.MustExec(t, conn, `CREATE TABLE pgfanout.paused AS SELECT;
-		CREATE FUNCTION public.pause() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN WHILE EXISTS (TABLE pgfanout.paused) LOOP PERFORM pg_sleep(0.02); END LOOP; RETURN NEW; END';
+		CREATE FUNCTION public.pause() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN WHILE EXISTS (TABLE pgfanout.paused) LOOP PERFORM pg_sleep(0.02); END LOOP; RETURN NEW; END';
 		CREATE TRIGGER pause BEFORE UPDATE ON pgfanout.copy_ranges FOR EACH ROW WHEN (`+condition+`) EXECUTE FUNCTION public.pause();
 		ALTER TABLE pgfanout.copy_ranges ENABLE ALWAYS TRIGGER pause; ALTER TABLE pgfanout.paused REPLICA IDENTITY FULL`)
 	return func() { subscriber.MustExec(t, "DELETE FROM pgfanout.paused") }

@@ -329,7 +329,8 @@ func (l *loader) createStagingTables(ctx context.Context, result *Result, unfini
 	if err = l.chooseSwap(ctx, result); err != nil {
 		return err
 	}
-	rangeSize := min(max(sumSizes(unfinished)/int64(2*l.MaxConnectionCount), minRangeSize), maxRangeSize)
+	size := sumSizes(unfinished)
+	rangeSize := min(max(size/int64(2*l.MaxConnectionCount), min(size/4, protocol.EfficientRangeSize), minRangeSize), maxRangeSize)
 	if l.MaxBytesPerSecond > 0 {
 		rangeSize = min(rangeSize, max(rateBurstSize, l.MaxBytesPerSecond*maxRangeSeconds/int64(l.MaxConnectionCount)))
 	}

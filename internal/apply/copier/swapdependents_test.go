@@ -23,7 +23,7 @@ func createSwapTopology(t *testing.T, options topology.Options, subscriberSQL st
 	t.Helper()
 	options.PublisherSQL = swappedTables.GetPublisherSQL() + options.PublisherSQL
 	top, subscriber := createTopology(t, options, topology.Subscription{Schema: swappedTables.GetSubscriberSQL() + subscriberSQL})
-	if strings.HasPrefix(subscriberSQL, ordinaryApplierSQL) {
+	if strings.Contains(subscriberSQL, ordinaryApplierSQL) {
 		subscriber.Keys["dsn"] = subscriber.GetDSN() + " user=applier"
 		topology.RequireNoError(t, top.WriteConfig())
 	}
@@ -65,6 +65,54 @@ func TestSwapRestoresDependents(t *testing.T) {
 			}
 			subscriber.MustExec(t, "DELETE FROM items.account WHERE id = 8000") // cascades
 			requireText(t, subscriber.Database, "SELECT max(id) FROM items.booking", "7999")
+		})
+	}
+}
+
+func TestSwapAttachesPartitions(t *testing.T) {
+	const tree = `CREATE TABLE items.event (id int, account_id int REFERENCES items.account, day date CHECK (day > '2000-01-01'), PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+		CREATE TABLE items.event_rest PARTITION OF items.event DEFAULT; CREATE INDEX ON items.event (account_id);
+		CREATE TABLE items.event_2020 PARTITION OF items.event FOR VALUES FROM ('2020-01-01') TO ('2021-01-01') PARTITION BY HASH (id);
+		CREATE TABLE items.event_even PARTITION OF items.event_2020 FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+		CREATE TABLE items.event_odd PARTITION OF items.event_2020 FOR VALUES WITH (MODULUS 2, REMAINDER 1);`
+	const ownTree = `DO $$ BEGIN EXECUTE (SELECT string_agg(format('ALTER TABLE %s OWNER TO items;', oid::regclass), '') FROM pg_class WHERE relname ~ 'event' AND relkind IN ('p', 'r', 'v')
+		AND relnamespace = 'items'::regnamespace); END $$`
+	const dependents = `CREATE TRIGGER reject BEFORE INSERT ON items.event FOR EACH ROW EXECUTE FUNCTION items.reject();
+		CREATE VIEW items.events AS TABLE items.event; CREATE VIEW items.odd_events AS TABLE items.event_odd;`
+	for name, test := range map[string]struct {
+		version       int
+		subscriberSQL string
+		isSwapped     bool
+	}{
+		"PostgreSQL 15":    {15, "", true},
+		"PostgreSQL 18":    {18, "", true},
+		"ordinary role":    {17, ordinaryApplierSQL + ownTree, true},
+		"disabled trigger": {18, "ALTER TABLE items.event_odd DISABLE TRIGGER reject", false},
+		"published root":   {18, "CREATE PUBLICATION cascaded FOR TABLE items.event", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber, definition := createSwapTopology(t, topology.Options{
+				PublisherSQL:      tree + `INSERT INTO items.event SELECT id, id, date '2020-01-01' + id % 400 FROM items.account; ALTER PUBLICATION items ADD TABLE items.event`,
+				SubscriberOptions: pgserver.Options{Version: test.version},
+			}, tree+dependents+test.subscriberSQL)
+			resume := pauseRanges(t, subscriber, "true")
+			topology.RequireNoError(t, subscriber.Applier.Start())
+			waitForRow(t, subscriber.Database, "pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = current_database()")
+			subscriber.Applier.Kill()
+			top.Publisher.MustExec(t, "UPDATE items.event SET day = day + 100 WHERE id > 7000")
+			resume()
+			stopWriter := repeatUntilStopped(t, top.Publisher, func(conn *pgx.Conn) error {
+				_, err := conn.Exec(t.Context(), "UPDATE items.event SET day = day + 1 FROM pg_sleep(0.002) WHERE id = $1", rand.IntN(firstcopy.RowCount))
+				return err
+			})
+			topology.RequireNoError(t, subscriber.Applier.Start())
+			top.RequireState(t, "copy", "streaming")
+			stopWriter()
+			requireSwap(t, subscriber, definition, test.isSwapped)
+			top.Publisher.MustExec(t, `UPDATE items.event SET day = day + 100 WHERE id < 500; TRUNCATE items.event_odd; DROP TABLE items.event_even;
+				CREATE TABLE items.event_2030 PARTITION OF items.event FOR VALUES FROM ('2030-01-01') TO ('2031-01-01'); INSERT INTO items.event VALUES (1, 1, '2030-01-01')`)
+			top.RequireConverged(t)
+			requireText(t, subscriber.Database, "SELECT count(*) FROM items.events", top.Publisher.MustQueryText(t, "SELECT count(*) FROM items.event"))
 		})
 	}
 }

@@ -49,8 +49,11 @@ type copyWriter struct {
 	preparesToResend []pg.LSN
 	alteredTables    []schema.TableName // see entry.CopyStart
 	shouldSwap       bool
-	installedTables  map[schema.TableName]bool
-	claimedTables    map[schema.TableName]*target.Table
+	// precedesBarrier holds until the barrier of a swap, which commits all earlier writes. afterBarrier has the steps that write more than staging tables.
+	precedesBarrier bool
+	afterBarrier    []func() error
+	installedTables map[schema.TableName]bool
+	claimedTables   map[schema.TableName]*target.Table
 	// stagingIDs is not nil while the changes of the entry go to the staging tables.
 	stagingIDs map[schema.TableID]schema.TableID // by the ID of the published descriptor
 	// redirectedTables lists the tables whose staging tables have received changes.
@@ -121,6 +124,7 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	}
 	preparedCount, err := w.prepareBeforePosition(start.Prepares)
 	w.shouldSwap = w.Staged.ShouldSwap && preparedCount == 0
+	w.precedesBarrier = w.shouldSwap
 	return err
 }
 
@@ -177,10 +181,12 @@ func (w *partWriter) prepareInserts(writer *target.Writer, id store.ID, messages
 // rows first, which spares the staging tables an index, unless it swaps or only a staging table can complete the changes.
 // A table for which copier.Result.IsAdded holds has no such change either.
 func (w *copyWriter) startCopyChanges() error {
-	if err := w.editor.PrepareCopyChanges(); err != nil {
-		return err
-	}
-	if !w.shouldSwap {
+	if w.shouldSwap {
+		w.afterBarrier = append(w.afterBarrier, w.editor.PrepareCopyChanges)
+	} else {
+		if err := w.editor.PrepareCopyChanges(); err != nil {
+			return err
+		}
 		if err := w.editor.ReconcileTables(); err != nil {
 			return err
 		}
@@ -364,6 +370,12 @@ func (w *copyWriter) installTables(isDeferred func(int) bool) error {
 		}
 		for _, sql := range staged.ListBarrierStatements() {
 			w.writer.Conn.Queue(sql)
+		}
+		w.precedesBarrier = false
+		for _, runStep := range w.afterBarrier {
+			if err := runStep(); err != nil {
+				return err
+			}
 		}
 	}
 	if len(w.installedTables) == 0 {

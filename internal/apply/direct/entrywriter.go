@@ -45,6 +45,11 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 	if w.speculation != nil && !kind.IsRow() {
 		return errSpeculationUnusable
 	}
+	if kind == entry.MessageSchemaChange && w.copy.precedesBarrier {
+		deferred := slices.Clone(message)
+		w.copy.afterBarrier = append(w.copy.afterBarrier, func() error { return w.applyMessage(deferred, isSkipped) })
+		return nil
+	}
 	if kind == entry.MessageSchemaChange || kind == entry.MessageTruncate || kind == entry.MessageCopyChanges {
 		if err := w.lockFirstTables(message); err != nil {
 			return err

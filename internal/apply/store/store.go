@@ -115,10 +115,13 @@ func Inspect(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 	return store, nil
 }
 
+// IsCurrent reports whether Open would return the same as the call of Find that returned s, which may be nil.
+func (s *Store) IsCurrent() bool { return s != nil && s.formatVersion == FormatVersion }
+
 // Open returns the subscription's store in the current format, and creates it if necessary.
 func Open(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 	store, err := Find(ctx, conn, name)
-	if err != nil || store != nil && store.formatVersion == FormatVersion {
+	if err != nil || store.IsCurrent() {
 		return store, err
 	}
 	if err := subscriberSchema.Migrate(ctx, conn); err != nil {

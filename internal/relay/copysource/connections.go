@@ -180,6 +180,19 @@ func (p *connectionPool) takeConnection(ctx context.Context) (conn *pgx.Conn, er
 	return conn, nil
 }
 
+// growTo opens connections until the pool has count, or the budget has no room. A later takeConnection reports any error.
+func (p *connectionPool) growTo(ctx context.Context, count int) {
+	for isGrowing := true; isGrowing && p.takeQueue.Acquire(ctx, 1) == nil; p.takeQueue.Release(1) {
+		var conn *pgx.Conn
+		if p.addOpenCount(0) < count && !time.Now().Before(p.nextCountTime) {
+			conn, _ = p.addConnection(ctx)
+		}
+		if isGrowing = conn != nil && !p.resources.isRefusedBelow(count); conn != nil {
+			p.keepOrClose(conn)
+		}
+	}
+}
+
 // addConnection returns nil if the pool must do with the connections that it has.
 func (p *connectionPool) addConnection(ctx context.Context) (*pgx.Conn, error) {
 	openCount := p.addOpenCount(0)

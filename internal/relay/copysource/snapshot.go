@@ -94,6 +94,15 @@ func (s *Snapshot) startGuard(ctx context.Context) {
 	go func() { reportEnd(publisher.GuardCopy(ctx, s.conn)) }()
 }
 
+// OpenConnections opens the connections that the ranges of new tables will need, up to maxCount, while the applier creates its staging tables.
+func (s *Snapshot) OpenConnections(ctx context.Context, maxCount int) {
+	var size int64
+	for _, table := range s.tables {
+		size += table.unstagedSize
+	}
+	s.connections.growTo(ctx, min(maxCount, maxRangeCount, int(size/protocol.EfficientRangeSize)))
+}
+
 // Hold keeps the snapshot until ctx is done or its connection fails.
 func (s *Snapshot) Hold(ctx context.Context) error {
 	select {
@@ -268,6 +277,9 @@ func (s *Snapshot) planReads(ctx context.Context, table *copiedTable, plan *prot
 	if protocol.HasCode(err, protocol.CodeCopyOutdated) {
 		plan.Scans, plan.OutdatedReason = nil, err.Error()
 		return nil
+	}
+	for index := 0; table.staged == nil && !plan.IsKeyed && index < len(plan.Scans); index++ {
+		table.unstagedSize += plan.Scans[index].Size
 	}
 	// A table without a key is not refreshed, and keeps its snapshot.
 	if table.staged != nil && target.Table.Identity == schema.IdentityKey && target.CopyFilters == nil && table.isReloadCheaper(table.staged.countInserts(target)) {

@@ -20,6 +20,7 @@ type copiedTable struct {
 	target            *publication.Target
 	scans             []tableScan
 	estimatedRowCount int64
+	unstagedSize      int64               // that of its files if all must be read, and otherwise 0
 	staged            *snapshotComparison // nil unless the subscriber has staged rows that it can keep
 	erasedAnchor      pg.Anchor           // zero unless protocol.TablePlan.IsKeyed
 	isPreinstalled    bool                // see protocol.StagedTable

@@ -22,7 +22,7 @@ CREATE OR REPLACE FUNCTION pgfanout.has_user_dependency(class oid, id oid) RETUR
 $$;
 
 -- The indexes of a table that can be created again exactly. definition is the text after the table's name, and completion has the statements
--- that follow the build. With allows_dependents, a foreign key or a view may depend on the index.
+-- that follow the build. With allows_dependents, a foreign key or a view may depend on the index, and the table may be a partition.
 DROP FUNCTION IF EXISTS pgfanout.list_rebuildable_indexes(oid);
 CREATE OR REPLACE FUNCTION pgfanout.list_rebuildable_indexes(table_oid oid, allows_dependents boolean)
 RETURNS TABLE (index_oid oid, index_name name, create_command text, definition text, is_constraint boolean, completion text) LANGUAGE plpgsql STABLE
@@ -45,7 +45,7 @@ BEGIN
         -- A build needs temporary files, and event triggers would observe the DDL.
         AND current_setting('temp_file_limit') = '-1' AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('R', 'A'))
         -- The lock would also block the readers of a parent, which need not be empty.
-        AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = t.oid) AND NOT t.relhassubclass
+        AND (allows_dependents AND t.relispartition OR NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = t.oid)) AND NOT t.relhassubclass
         AND i.indisvalid AND i.indimmediate AND NOT i.indisexclusion
         -- From version 17, a build calls functions with another search_path.
         AND NOT pgfanout.has_user_dependency('pg_class'::regclass, c.oid)

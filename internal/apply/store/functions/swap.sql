@@ -1,13 +1,14 @@
 -- These functions replace an empty table by a staging table that has the same definition.
 
 -- Returns NULL if the role may drop the table, and nothing would be lost with it that a swap does not restore. Otherwise it returns the reason.
--- With allows_dependents, the table may have those of pgfanout.list_restorable_dependents.
+-- With allows_dependents, the table may have those of pgfanout.list_restorable_dependents, and may be a partition.
 CREATE OR REPLACE FUNCTION pgfanout.find_swap_obstacle(table_oid oid, allows_dependents boolean) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
     t constant pg_class := (SELECT c FROM pg_class c WHERE oid = find_swap_obstacle.table_oid);
+    allows_partition constant boolean := allows_dependents AND t.relispartition;
 BEGIN
-    IF t.relkind IS DISTINCT FROM 'r' OR t.relispartition THEN
-        RETURN 'it is partitioned, or a partition';
+    IF t.relkind IS DISTINCT FROM 'r' THEN
+        RETURN 'it is partitioned';
     -- ALTER TABLE ... OWNER TO checks the privilege of the new owner, unless a superuser runs it.
     ELSIF NOT (pg_has_role(t.relowner, 'USAGE') AND (current_setting('is_superuser')::boolean OR has_schema_privilege(t.relowner, t.relnamespace, 'CREATE'))) THEN
         RETURN 'the role does not own it, or its owner lacks CREATE on its schema';
@@ -28,16 +29,18 @@ BEGIN
     THEN
         RETURN 'one of its expressions reads the whole row or a system column';
     END IF;
-    RETURN coalesce(
+    RETURN coalesce(CASE WHEN allows_partition THEN pgfanout.find_attachment_obstacle(t.oid) END,
         (SELECT 'it depends on ' || pg_describe_object(refclassid, refobjid, 0) FROM pg_depend
-            WHERE classid = 'pg_class'::regclass AND objid = t.oid AND objsubid = 0 AND refclassid <> 'pg_namespace'::regclass LIMIT 1),
+            WHERE classid = 'pg_class'::regclass AND objid = t.oid AND objsubid = 0 AND refclassid <> 'pg_namespace'::regclass
+                AND NOT (allows_partition AND refclassid = 'pg_class'::regclass) LIMIT 1),
         (SELECT pg_describe_object(classid, objid, 0) || ' uses its row type' FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype <> 'i'
             AND refobjid = ANY (ARRAY[t.reltype, (SELECT typarray FROM pg_type WHERE oid = t.reltype)]) LIMIT 1),
         (SELECT pg_describe_object(classid, objid, 0) || ' cannot be restored' FROM (
-            SELECT classid, objid FROM pg_depend d WHERE refclassid = 'pg_class'::regclass AND refobjid = t.oid AND CASE classid
+            SELECT classid, pgfanout.get_root_object(classid, objid) AS objid FROM pg_depend d WHERE refclassid = 'pg_class'::regclass AND refobjid = t.oid AND CASE classid
                 WHEN 'pg_type'::regclass THEN objid = t.reltype
                 WHEN 'pg_attrdef'::regclass THEN (SELECT adrelid = t.oid AND (d.refobjsubid > 0) FROM pg_attrdef WHERE oid = objid)
                 WHEN 'pg_constraint'::regclass THEN (SELECT conrelid = t.oid AND contype IN ('c', 'n', 'p', 'u') FROM pg_constraint WHERE oid = objid)
+                WHEN 'pg_trigger'::regclass THEN (SELECT allows_partition AND tgparentid <> 0 AND tgenabled IN ('O', 'D') FROM pg_trigger WHERE oid = objid)
                 WHEN 'pg_class'::regclass THEN (SELECT relkind IN ('i', 't') OR relkind = 'S'
                     AND (deptype = 'a' OR relacl IS NULL AND obj_description(oid, 'pg_class') IS NULL) FROM pg_class WHERE oid = objid)
                 END IS NOT TRUE
@@ -51,12 +54,37 @@ CREATE OR REPLACE FUNCTION pgfanout.format_options(relation_oid oid) RETURNS tex
     SELECT 'WITH (' || string_agg(format('%I = %L', option_name, option_value), ', ') || ')' FROM pg_class, pg_options_to_table(reloptions) WHERE oid = relation_oid
 $$;
 
+-- Creates a staging table that is LIKE a table with dropped columns, and has the same column numbers, to which the store's records refer.
+-- LIKE omits those columns, but takes the positions of a parent's. It returns false if the table has a column that the server cannot merge so.
+CREATE OR REPLACE FUNCTION pgfanout.create_with_dropped_columns(old_table regclass, staging_name name, like_clause text) RETURNS boolean LANGUAGE plpgsql
+SET client_min_messages = warning AS $$
+DECLARE
+    staging_table constant text := format('pgfanout.%I', staging_name);
+    parent constant text := format('pgfanout.%I', staging_name || '_parent');
+    select_list text;
+    removals text;
+BEGIN
+    SELECT string_agg(format(CASE WHEN attisdropped THEN 'true AS %I' ELSE '%I' END, column_name), ', ' ORDER BY attnum),
+        string_agg(format(', DROP COLUMN %I', column_name), '') FILTER (WHERE attisdropped) INTO select_list, removals
+    FROM pg_attribute, LATERAL (SELECT CASE WHEN attisdropped THEN staging_name || '_' || attnum ELSE attname END) names (column_name) WHERE attrelid = old_table AND attnum > 0;
+    IF removals IS NULL THEN RETURN false; END IF;
+    EXECUTE format('CREATE TABLE %s AS SELECT %s FROM %s WITH NO DATA', parent, select_list, old_table);
+    PERFORM pgfanout.create_staging_table(staging_table, format('%s INHERITS (%s) %s', like_clause, parent, pgfanout.format_options(old_table)));
+    EXECUTE format('ALTER TABLE %s NO INHERIT %s; ALTER TABLE %1$s %3$s; DROP TABLE %2$s', staging_table, parent, substr(removals, 2));
+    RETURN true;
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR feature_not_supported THEN -- a generated column, or another storage than the type's
+    RETURN false;
+END $$;
+
 CREATE OR REPLACE FUNCTION pgfanout.create_replacement(old_table regclass, staging_name name) RETURNS void LANGUAGE plpgsql
 SET default_tablespace = '' AS $$
 DECLARE
+    like_clause constant text := format('(LIKE %s INCLUDING ALL EXCLUDING INDEXES)', old_table);
     statement text;
 BEGIN
-    PERFORM pgfanout.create_staging_table(format('pgfanout.%I', staging_name), format('(LIKE %s INCLUDING ALL EXCLUDING INDEXES) %s', old_table, pgfanout.format_options(old_table)));
+    IF NOT pgfanout.create_with_dropped_columns(old_table, staging_name, like_clause) THEN
+        PERFORM pgfanout.create_staging_table(format('pgfanout.%I', staging_name), concat_ws(' ', like_clause, pgfanout.format_options(old_table)));
+    END IF;
     -- LIKE gives every identity sequence the type bigint.
     FOR statement IN SELECT format('ALTER SEQUENCE %s AS %s MINVALUE %s MAXVALUE %s',
             pg_get_serial_sequence(format('pgfanout.%I', staging_name), attname), seqtypid::regtype, seqmin, seqmax)
@@ -167,6 +195,7 @@ CREATE OR REPLACE FUNCTION pgfanout.swap_tables(old_tables regclass[], staging_t
 LANGUAGE plpgsql SET lock_timeout = '100ms' SET enable_seqscan = on AS $$
 DECLARE
     deadline constant timestamptz := clock_timestamp() + timeout;
+    partitions record;
     dependents record;
 BEGIN
     IF NOT pgfanout.is_barrier_passed() THEN
@@ -176,7 +205,9 @@ BEGIN
     LOOP
         BEGIN
             dependents := pgfanout.remove_dependents(old_tables);
+            partitions := pgfanout.detach_partitions(old_tables);
             PERFORM pgfanout.swap_table(old_table, staging_table) FROM unnest(old_tables, staging_tables) pairs(old_table, staging_table);
+            PERFORM pgfanout.attach_partitions(staging_tables, partitions.script, partitions.signatures);
             PERFORM pgfanout.restore_dependents(staging_tables, dependents.script, dependents.signatures);
             RETURN true;
         EXCEPTION

@@ -30,6 +30,20 @@ BEGIN
     END IF;
 END $$;
 
+-- Returns the foreign key of a partitioned table from which a constraint is derived, and otherwise the object itself.
+CREATE OR REPLACE FUNCTION pgfanout.get_root_object(class_oid oid, object_oid oid) RETURNS oid LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN coalesce((SELECT pgfanout.get_root_object(class_oid, conparentid) FROM pg_constraint
+        WHERE class_oid = 'pg_constraint'::regclass AND oid = object_oid AND conparentid <> 0), object_oid);
+END $$;
+
+-- Returns a foreign key and those that its table's partitions have derived from it.
+CREATE OR REPLACE FUNCTION pgfanout.list_derived_keys(constraint_oid oid) RETURNS SETOF pg_constraint LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY SELECT * FROM pg_constraint WHERE oid = constraint_oid
+        UNION ALL SELECT derived.* FROM pg_constraint child, pgfanout.list_derived_keys(child.oid) derived WHERE child.conparentid = constraint_oid;
+END $$;
+
 -- Returns the objects that depend on the tables, and that the role can restore exactly. relation_oid is the table or view to which an object belongs.
 CREATE OR REPLACE FUNCTION pgfanout.list_restorable_dependents(table_oids oid[])
 RETURNS TABLE (class_oid oid, object_oid oid, relation_oid oid, constant_types oid[]) LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -38,14 +52,14 @@ DECLARE
     foreign_key pg_constraint;
     tree text;
 BEGIN
-    FOR class_oid, object_oid IN SELECT DISTINCT classid, objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (table_oids)
+    FOR class_oid, object_oid IN SELECT DISTINCT classid, pgfanout.get_root_object(classid, objid) FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (table_oids)
         AND CASE WHEN classid = 'pg_constraint'::regclass THEN (SELECT contype = 'f' FROM pg_constraint WHERE oid = objid)
             ELSE classid IN ('pg_trigger'::regclass, 'pg_policy'::regclass, 'pg_rewrite'::regclass) END
     LOOP
         CASE class_oid
         WHEN 'pg_trigger'::regclass THEN -- that no copied row fires
             SELECT tgrelid, tgqual INTO relation_oid, tree FROM pg_trigger WHERE oid = object_oid AND tgrelid = ANY (table_oids)
-                AND tgenabled IN ('O', 'D') AND tgconstraint = 0 AND has_function_privilege(tgfoid, 'EXECUTE');
+                AND tgenabled IN ('O', 'D') AND tgconstraint = 0 AND tgparentid = 0 AND has_function_privilege(tgfoid, 'EXECUTE');
         WHEN 'pg_policy'::regclass THEN
             SELECT polrelid, concat(polqual, polwithcheck) INTO relation_oid, tree FROM pg_policy WHERE oid = object_oid;
         WHEN 'pg_rewrite'::regclass THEN
@@ -54,15 +68,16 @@ BEGIN
         ELSE
             SELECT * INTO foreign_key FROM pg_constraint WHERE oid = object_oid;
             SELECT foreign_key.conrelid, '' INTO relation_oid, tree FROM pg_class WHERE oid = foreign_key.confrelid AND relkind = 'r' AND pg_has_role(relowner, 'USAGE')
-                AND foreign_key.conparentid = 0 AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgconstraint = object_oid AND tgenabled <> 'O')
+                AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgconstraint = ANY (ARRAY(SELECT oid FROM pgfanout.list_derived_keys(object_oid))) AND tgenabled <> 'O')
                 -- The validation plans a query of both tables, which can cast the columns.
-                AND (current_setting('is_superuser')::boolean OR NOT pgfanout.has_planned_code(foreign_key.conrelid) AND NOT pgfanout.has_planned_code(foreign_key.confrelid)
+                AND (current_setting('is_superuser')::boolean AND (SELECT relkind = 'r' FROM pg_class WHERE oid = foreign_key.conrelid)
+                    OR NOT pgfanout.has_planned_code(foreign_key.conrelid) AND NOT pgfanout.has_planned_code(foreign_key.confrelid)
                     AND pgfanout.find_untrusted_type(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = foreign_key.conrelid AND attnum = ANY (foreign_key.conkey)
                         UNION SELECT atttypid FROM pg_attribute WHERE attrelid = foreign_key.confrelid AND attnum = ANY (foreign_key.confkey))) IS NULL);
         END CASE;
         SELECT * INTO relation FROM pg_class WHERE oid = relation_oid;
         constant_types := pgfanout.list_constant_types(tree);
-        IF relation.relkind IN ('r', 'v') AND relation.relpersistence <> 't' AND pg_has_role(relation.relowner, 'USAGE') AND pgfanout.can_parse_constants(constant_types)
+        IF relation.relkind IN ('p', 'r', 'v') AND relation.relpersistence <> 't' AND pg_has_role(relation.relowner, 'USAGE') AND pgfanout.can_parse_constants(constant_types)
             AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = class_oid AND objid = object_oid AND deptype IN ('e', 'x'))
         THEN
             RETURN NEXT;
@@ -97,10 +112,13 @@ BEGIN
             format('CREATE OR REPLACE VIEW %s %s AS %s', ev_class::regclass, pgfanout.format_options(ev_class), pg_get_viewdef(ev_class))
         INTO removal, restoration FROM pg_rewrite WHERE oid = object_oid;
     ELSE
-        SELECT format('CONSTRAINT %I ON %s', conname, conrelid::regclass), format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname),
-            format('ALTER TABLE %s ADD CONSTRAINT %I %s NOT VALID;', conrelid::regclass, conname, regexp_replace(pg_get_constraintdef(oid), ' NOT VALID$', ''))
-            || CASE WHEN convalidated THEN format('SELECT pgfanout.validate_foreign_key(%L, %L);', conrelid::regclass, conname) ELSE '' END
-        INTO object_name, removal, restoration FROM pg_constraint WHERE oid = object_oid;
+        SELECT format('CONSTRAINT %I ON %s', conname, conrelid::regclass), format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname)
+        INTO object_name, removal FROM pg_constraint WHERE oid = object_oid;
+        -- A partitioned table follows its partitions, and takes over their keys without a validation.
+        SELECT string_agg(format('ALTER TABLE %s ADD CONSTRAINT %I %s', conrelid::regclass, conname, pg_get_constraintdef(oid))
+                || CASE WHEN convalidated AND is_leaf THEN format(' NOT VALID; SELECT pgfanout.validate_foreign_key(%L, %L);', conrelid::regclass, conname) ELSE ';' END,
+            '' ORDER BY (SELECT count(*) FROM pg_partition_ancestors(conrelid)) DESC, conrelid::regclass::text)
+        INTO restoration FROM pgfanout.list_derived_keys(object_oid), LATERAL (SELECT relkind = 'r' FROM pg_class WHERE oid = conrelid) kinds (is_leaf);
     END CASE;
     restoration := concat(restoration, (SELECT 'COMMENT ON ' || object_name || format(' IS %L;', description) FROM pg_description WHERE classoid = class_oid AND objoid = object_oid));
     signature := restoration || ARRAY(SELECT DISTINCT ARRAY[refclassid, refobjid] FROM pg_depend WHERE classid = class_oid AND objid = object_oid AND (CASE refclassid
@@ -134,8 +152,8 @@ CREATE OR REPLACE FUNCTION pgfanout.lock_dependents(table_oids oid[]) RETURNS oi
 DECLARE
     relation_oids constant oid[] := ARRAY(SELECT DISTINCT relation_oid FROM pgfanout.list_restorable_dependents(table_oids));
 BEGIN
-    EXECUTE (SELECT coalesce(string_agg(format(CASE relkind WHEN 'v' THEN 'ALTER VIEW %s RESET (user_catalog_table);' ELSE 'LOCK TABLE ONLY %s;' END, oid::regclass), ''
-        ORDER BY relkind DESC, oid DESC), '') FROM pg_class WHERE oid = ANY (relation_oids));
+    EXECUTE (SELECT coalesce(string_agg(format(CASE relkind WHEN 'v' THEN 'ALTER VIEW %s RESET (user_catalog_table);' WHEN 'p' THEN 'LOCK TABLE %s;' ELSE 'LOCK TABLE ONLY %s;' END, oid::regclass), ''
+        ORDER BY relkind <> 'v', relkind, oid DESC), '') FROM pg_class WHERE oid = ANY (relation_oids));
     -- A name can have denoted another relation.
     IF relation_oids <> '{}' AND NOT relation_oids <@ ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock') THEN
         RAISE EXCEPTION 'a relation has just been renamed';
@@ -143,7 +161,7 @@ BEGIN
     RETURN relation_oids;
 END $$;
 
--- Locks the tables, and removes their restorable dependents. It returns the arguments of restore_dependents.
+-- Locks the tables and their partition trees, and removes their restorable dependents. It returns the arguments of restore_dependents.
 CREATE OR REPLACE FUNCTION pgfanout.remove_dependents(table_oids oid[], OUT script text, OUT signatures text[]) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     locked_relations oid[];
@@ -151,7 +169,8 @@ DECLARE
     removal_script text;
 BEGIN
     PERFORM pgfanout.lock_dependents(table_oids); -- a reader locks a view before its tables
-    EXECUTE format('LOCK TABLE %s', array_to_string(table_oids::regclass[], ', '));
+    EXECUTE (SELECT 'LOCK TABLE ' || string_agg(DISTINCT coalesce(pg_partition_root(table_oid), table_oid)::text, ', ') FROM unnest(table_oids::regclass[]) table_oid);
+    EXECUTE format('LOCK TABLE %s', array_to_string(table_oids::regclass[], ', ')); -- one can have been detached meanwhile
     locked_relations := pgfanout.lock_dependents(table_oids);
     locked_types := ARRAY(SELECT unnest(constant_types) FROM pgfanout.list_restorable_dependents(table_oids));
     PERFORM pgfanout.lock_constant_types(locked_types);
