@@ -154,6 +154,10 @@ func TestHintBitsAreSetBesideManyPreparedTransactions(t *testing.T) {
 	waitUntilTrue(t, top, "", `SELECT count(*) FILTER (WHERE 'HEAP_XMAX_COMMITTED' = ANY (raw_flags)) = 30
 		AND count(*) FILTER (WHERE raw_flags @> '{HEAP_UPDATED, HEAP_XMIN_COMMITTED}') = 20
 		FROM generate_series(1, pg_relation_size('dock') / 8192 - 1) block, heap_page_items(get_raw_page('dock', block)), heap_tuple_infomask_flags(t_infomask, t_infomask2)`)
+
+	waitUntilTrue(t, top, "INSERT INTO dock SELECT max_id + g, 0 FROM (SELECT max(id) FROM dock) m (max_id), generate_series(1, 1500) g",
+		`SELECT count(*) > 1000 FROM generate_series(8, pg_relation_size('dock') / 8192 - 9) block, heap_page_items(get_raw_page('dock', block)),
+		heap_tuple_infomask_flags(t_infomask, t_infomask2) WHERE 'HEAP_XMIN_COMMITTED' = ANY (raw_flags)`)
 	top.RequireConverged(t)
 }
 

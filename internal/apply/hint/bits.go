@@ -2,6 +2,7 @@ package hint
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,6 +25,9 @@ const (
 	// Settings keeps the connection of SetBits from queueing behind DDL.
 	Settings = "SET lock_timeout = '1ms'; SET jit = off;"
 
+	// queryMode uses no named prepared statement, which the code of a table's owner could replace.
+	queryMode = pgx.QueryExecModeDescribeExec
+
 	passInterval = 50 * time.Millisecond
 	// idleInterval is the time between two looks at Tracker.NeedsBits without a connection, and maxFlushWait limits the wait for a flush.
 	idleInterval = time.Second
@@ -44,7 +48,7 @@ var readChainsSQL = `SELECT pg_catalog.count(pg_catalog.currtid2((SELECT $1::pg_
 	FROM (SELECT pg_catalog.unnest($2::pg_catalog.tid[]) AS tid) queued
 	WHERE pg_catalog.has_table_privilege($1::pg_catalog.oid, 'SELECT') AND tid < ` + FormatEndTID("$1::pg_catalog.oid")
 
-// SetBits sets the hint bits of the versions that RecordTIDs has queued, and of their successors, until ctx ends. It has a
+// SetBits sets the hint bits of the versions that RecordTIDs has queued, of their successors, and of the rows of RecordInsert, until ctx ends. It has a
 // connection only while Tracker.NeedsBits is set. connect must run Settings. recordResult takes each error, and nil after a success.
 func (t *Tracker) SetBits(ctx context.Context, detector *idle.Detector, connect func() (*pgx.Conn, error), recordResult func(error)) {
 	for interval := idleInterval; detector.Sleep(ctx, interval) == nil; {
@@ -54,8 +58,9 @@ func (t *Tracker) SetBits(ctx context.Context, detector *idle.Detector, connect 
 		}
 		conn, err := connect()
 		if err == nil {
+			growth := growthReader{unread: map[uint32]blockRange{}}
 			for err == nil && t.NeedsBits.Load() {
-				if err = t.runPass(ctx, conn); err == nil {
+				if err = t.runPass(ctx, conn, &growth); err == nil {
 					recordResult(nil)
 				}
 			}
@@ -69,34 +74,41 @@ func (t *Tracker) SetBits(ctx context.Context, detector *idle.Detector, connect 
 }
 
 // runPass lasts at least passInterval.
-func (t *Tracker) runPass(ctx context.Context, conn *pgx.Conn) error {
+func (t *Tracker) runPass(ctx context.Context, conn *pgx.Conn, growth *growthReader) error {
 	ctx, cancel := context.WithTimeout(ctx, passTimeout)
 	defer cancel()
 	queued := t.takeQueued()
 	if len(queued) == 0 {
-		return task.Sleep(ctx, passInterval)
+		return cmp.Or(task.Sleep(ctx, passInterval), growth.runPass(ctx, conn, t))
 	}
 	if err := waitUntilFlushed(ctx, conn); err != nil {
 		return err
 	}
 	for relation, tids := range queued {
-		_, err := conn.Exec(ctx, readChainsSQL, uint32(relation), convertTIDs(tids))
-		// DDL can have locked, truncated, renamed or dropped the relation.
-		if _, isServerError := errors.AsType[*pgconn.PgError](err); err != nil && (!isServerError || conn.IsClosed()) {
+		_, err := conn.Exec(ctx, readChainsSQL, queryMode, uint32(relation), convertTIDs(tids))
+		if err = ignoreRejection(conn, err); err != nil {
 			return err
 		}
 	}
-	return nil
+	return growth.runPass(ctx, conn, t)
+}
+
+// ignoreRejection returns only the failure of the connection. DDL can have locked, truncated, renamed or dropped any relation.
+func ignoreRejection(conn *pgx.Conn, err error) error {
+	if _, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && !conn.IsClosed() {
+		return nil
+	}
+	return err
 }
 
 // waitUntilFlushed waits for the commits so far, because the server sets no hint bit before the flush of its commit record.
 func waitUntilFlushed(ctx context.Context, conn *pgx.Conn) error {
 	var lsn string
-	err := conn.QueryRow(ctx, "SELECT pg_catalog.pg_current_wal_insert_lsn()::pg_catalog.text").Scan(&lsn)
+	err := conn.QueryRow(ctx, "SELECT pg_catalog.pg_current_wal_insert_lsn()::pg_catalog.text", queryMode).Scan(&lsn)
 	isFlushed := false
 	for deadline := time.Now().Add(maxFlushWait); err == nil && !isFlushed && time.Now().Before(deadline); {
 		if err = task.Sleep(ctx, passInterval); err == nil {
-			err = conn.QueryRow(ctx, "SELECT pg_catalog.pg_current_wal_flush_lsn() >= $1::pg_catalog.text::pg_catalog.pg_lsn", lsn).Scan(&isFlushed)
+			err = conn.QueryRow(ctx, "SELECT pg_catalog.pg_current_wal_flush_lsn() >= $1::pg_catalog.text::pg_catalog.pg_lsn", queryMode, lsn).Scan(&isFlushed)
 		}
 	}
 	return err

@@ -50,6 +50,7 @@ type Tracker struct {
 	slots       *[slotCount]slot // nil until the first change
 	queued      map[pg.OID][]TID // by relation
 	queuedCount int
+	grownTables map[uint32]bool // by OID
 }
 
 func (k KeyHash) getFingerprint() uint32 { return uint32(k>>32) &^ changeCountMask }

@@ -179,6 +179,7 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	}
 	if s.kinds&Insert != 0 {
 		t.insertedCount.Add(uint64(len(operations)))
+		w.Hints.RecordInsert(t.OID)
 	}
 	w.addLeafRecord(t, s.kinds)
 	if s.isBatched {

@@ -78,3 +78,13 @@ CREATE OR REPLACE FUNCTION pgfanout.has_restored_rows(root regclass, leaf regcla
     SELECT pgfanout.has_older_rows(root, leaf, coalesce((SELECT age(xmin) - 1 FROM pg_attribute WHERE pg_relation_filenode(leaf) <> leaf AND attnum = 1
         AND attrelid = (SELECT min(indexrelid) FROM pg_index WHERE indrelid = leaf)), -2147483647))
 $$;
+
+-- Sets the hint bits of the rows in a range of blocks; see package hint. Of what the owner's code does, only prepared statements remain.
+CREATE OR REPLACE FUNCTION pgfanout.read_blocks(leaf regclass, start_block bigint, end_block bigint) RETURNS void LANGUAGE plpgsql
+SET lock_timeout = '1ms' SET enable_seqscan = off SET max_parallel_workers_per_gather = 0 AS $$
+BEGIN
+    SET LOCAL transaction_read_only = on;
+    PERFORM pgfanout.query_as_owner(leaf, format('SELECT pg_catalog.count(*) FROM ONLY %s WHERE ctid >= ''(%s,0)'' AND ctid < ''(%s,0)''', leaf, start_block, end_block));
+    RAISE EXCEPTION 'release the lock on the table';
+EXCEPTION WHEN raise_exception OR lock_not_available OR read_only_sql_transaction OR syntax_error_or_access_rule_violation THEN
+END $$;
