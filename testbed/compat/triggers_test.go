@@ -157,7 +157,7 @@ func (g *rowGenerator) applyBacklog(t *testing.T, canTruncate map[string]bool) (
 	return builtIn, subscriber
 }
 
-// provenTriggersSQL defines trigger functions whose source proves that they can share a batch.
+// provenTriggersSQL defines trigger functions whose source proves that they can share a batch, except for count_own_events.
 const provenTriggersSQL = `CREATE TABLE audit (number serial, event text); CREATE ROLE owner_0; GRANT ALL ON audit, audit_number_seq TO PUBLIC;
 CREATE FUNCTION record_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 	INSERT INTO public.audit (event) VALUES (concat_ws(' ', TG_TABLE_NAME, TG_NAME, TG_OP, OLD.id, OLD.line, OLD.quantity, NEW.id, NEW.line, NEW.quantity, length(NEW.body),
@@ -169,6 +169,9 @@ CREATE FUNCTION append_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 END $$;
 CREATE FUNCTION count_rows() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 	INSERT INTO public.audit (event) SELECT concat_ws(' ', (SELECT sum(quantity) FROM public.table_0), (SELECT count(*) FROM public.audit)); RETURN NULL;
+END $$;
+CREATE FUNCTION count_own_events() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+	INSERT INTO public.audit (event) SELECT count(*) FROM public.audit WHERE xmin = pg_current_xact_id()::xid; RETURN NULL;
 END $$;
 `
 
@@ -192,8 +195,11 @@ func TestRandomProvenTriggers(t *testing.T) {
 			if !strings.Contains(g.publisherSQL, "ALTER TABLE "+table+" REPLICA IDENTITY FULL") {
 				triggers = append(triggers, "BEFORE "+chooseItem(g.random, "UPDATE", "INSERT OR UPDATE", "UPDATE OF body")+" ON %s FOR EACH ROW EXECUTE FUNCTION append_history()")
 			}
-			if table == "table_6" {
-				triggers = append(triggers, "AFTER DELETE ON %s FOR EACH ROW EXECUTE FUNCTION count_rows()")
+			switch table {
+			case "table_1":
+				triggers = append(triggers, "AFTER UPDATE ON %s FOR EACH ROW EXECUTE FUNCTION count_rows()")
+			case "table_6":
+				triggers = append(triggers, "AFTER DELETE ON %s FOR EACH ROW EXECUTE FUNCTION count_own_events()")
 			}
 			for index, trigger := range triggers {
 				g.subscriberSQL += fmt.Sprintf("CREATE TRIGGER trigger_%[1]d %[2]s; ALTER TABLE %[3]s ENABLE ALWAYS TRIGGER trigger_%[1]d;\n", index, fmt.Sprintf(trigger, table), table)

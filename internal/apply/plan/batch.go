@@ -160,7 +160,7 @@ func (b *Batch) orderAfter(next *step, last write) {
 }
 
 func (b *Batch) needsBarrier(next *step) bool {
-	return b.isRowByRow || next.table.BarrierKinds&next.Kind != 0 && !next.IsBatched
+	return b.isRowByRow || next.table.BarrierKinds&next.Kind != 0 && (!next.IsBatched || next.readsReplicatedTable())
 }
 
 // addBarrier appends a step that runs after all earlier batches and steps, and before all later steps.
@@ -189,12 +189,12 @@ func (b *Batch) addStep(next step) {
 	if next.Kind == target.Insert {
 		b.insertCount++
 	}
+	if next.hasOrderedTriggers() {
+		b.addOrderedStep(&next)
+	}
 	if b.needsBarrier(&next) {
 		b.addBarrier(next)
 		return
-	}
-	if next.hasOrderedTriggers() {
-		b.addOrderedStep(&next)
 	}
 	b.maxRound = max(b.maxRound, next.round)
 	b.steps = append(b.steps, next)

@@ -45,6 +45,7 @@ func (t *openTransaction) addChange(next *step) {
 	if next.TimeOffset == 0 && !next.IsBatched {
 		t.addSubscriberCode(table, next.Kind)
 	}
+	t.canQuery = t.canQuery || next.readsReplicatedTable()
 	if table.Key != nil {
 		return
 	}

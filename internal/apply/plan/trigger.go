@@ -2,7 +2,7 @@ package plan
 
 import "pgfanout/internal/apply/target"
 
-// A change with target.Operation.IsBatched is no barrier, because its triggers use no replicated table. It is never merged. Those of
+// A change with target.Operation.IsBatched is never merged, and is a barrier only if its triggers read a replicated table. Those of
 // target.Table.OrderedKinds also keep their stream order among each other, and consecutive ones of a table share a statement.
 
 // maxRowChangingCount is the number of changes of target.Table.RowChangingKinds at which a batch is full. Their triggers can
@@ -17,6 +17,8 @@ type orderedStep struct {
 }
 
 func (s *step) hasOrderedTriggers() bool { return s.IsBatched && s.table.OrderedKinds&s.Kind != 0 }
+
+func (s *step) readsReplicatedTable() bool { return s.IsBatched && s.table.ReadingKinds&s.Kind != 0 }
 
 // orderAfterTriggers must precede the orderings that record the position of next.
 func (b *Batch) orderAfterTriggers(next *step) {

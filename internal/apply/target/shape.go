@@ -41,8 +41,10 @@ type shape struct {
 
 func (s *shape) hasNew() bool { return s.kinds&^(Delete|ProbeKey|lockRow|requireRow) != 0 }
 
-// canQuery reports whether code that the statement runs can plan queries of its own.
-func (t *Table) canQuery(s *shape) bool { return s.kinds&t.QueryKinds != 0 && !s.isBatched }
+// canQuery reports whether code that the statement runs needs the default planner settings.
+func (t *Table) canQuery(s *shape) bool {
+	return s.kinds&t.QueryKinds != 0 && (!s.isBatched || s.kinds&t.ReadingKinds != 0)
+}
 
 // usesMerge applies to UPDATE and DELETE. PostgreSQL 18 fails a MERGE that it prunes at its start to a partition
 // with another column order.

@@ -45,11 +45,13 @@ type Table struct {
 	QueryKinds OperationKind
 	// BarrierKinds has the kinds that need their own statement, in stream order with all others. It includes QueryKinds.
 	BarrierKinds OperationKind
-	// BatchedKinds has those of QueryKinds that accept Operation.IsBatched. The next six fields describe them.
+	// BatchedKinds has those of QueryKinds that accept Operation.IsBatched. The next seven fields describe them.
 	BatchedKinds OperationKind
 	// OrderedKinds must run in stream order with those of all tables, and KeepsTriggerOrder reports that one statement can have several.
 	OrderedKinds      OperationKind
 	KeepsTriggerOrder bool
+	// ReadingKinds has those of OrderedKinds that read a replicated table, and so remain BarrierKinds.
+	ReadingKinds OperationKind
 	// RowChangingKinds has those of OrderedKinds that update or delete rows of another table.
 	RowChangingKinds OperationKind
 	// SharedTimeKinds read the start time of the batch. VersionedKinds can also store that time in another table, so two

@@ -13,7 +13,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// A trigger that uses no replicated table, and cannot tell where its transaction ends, has the same effect in a batch. No catalog field says so, but
+// A trigger that writes no replicated table, and cannot tell where its transaction ends, has the same effect in a batch. No catalog field says so, but
 // the source of a simple function proves it, together with the catalog rows of every object that a name in that source can denote. The proof
 // trusts the label IMMUTABLE, and that CHECK constraints are immutable. Each batch checks at its end that those rows are unchanged.
 
@@ -29,6 +29,8 @@ const (
 	effectWrite
 	// effectRowChange updates or deletes rows of such a table.
 	effectRowChange
+	// effectReplicatedRead reads a table that the stream can change.
+	effectReplicatedRead
 )
 
 // builtInEffects has the built-in functions with an overload that is not immutable, which a proven trigger may call.
@@ -59,10 +61,14 @@ type triggerProof struct {
 const hashTriggerObjectsSQL = "pgfanout.hash_trigger_objects($1, $2, $3, $4)"
 
 // triggerObjectsSQL takes a trigger function, its FunctionNames, the schemas and names of its TableNames, and those of its WrittenTables. It selects the function's
-// version, whether the objects are of the supported kinds, whether there is a table, the built-in functions that are reachable and not immutable, and the hash of all objects.
-// A function that is not volatile would not see the writes of the earlier rows of its statement.
-const triggerObjectsSQL = `WITH used AS (SELECT c.* FROM pgfanout.list_named_relations($3, $4) relation, LATERAL (SELECT * FROM pg_class WHERE oid = relation OFFSET 0) c),
-defaults(tree) AS (SELECT adbin::text FROM pg_attrdef WHERE adrelid = ANY (ARRAY(SELECT pgfanout.list_named_relations($5, $6)))),
+// version, whether the objects are of the supported kinds, whether one of the tables can be replicated (NULL without a table), the built-in functions that are reachable
+// and not immutable, and the hash of all objects. A function that is not volatile would not see the writes of the earlier rows of its statement.
+const triggerObjectsSQL = `WITH used AS (SELECT c.*, relation IN (SELECT pgfanout.list_named_relations($5, $6)) AS is_written,
+    relhassubclass OR relkind = 'p' OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation
+      UNION ALL SELECT FROM pgfanout.replicated_tables WHERE table_oid::oid = relation
+      UNION ALL SELECT FROM pg_trigger WHERE tgrelid = relation AND tgenabled IN ('R', 'A')) AS may_be_replicated
+  FROM pgfanout.list_named_relations($3, $4) relation, LATERAL (SELECT * FROM pg_class WHERE oid = relation OFFSET 0) c),
+defaults(tree) AS (SELECT adbin::text FROM pg_attrdef WHERE adrelid = ANY (ARRAY(SELECT oid FROM used WHERE is_written))),
 called AS (SELECT oid, proname, provolatile FROM pg_proc WHERE proname = ANY ($2::name[])
   UNION ALL SELECT oid, proname, provolatile FROM pg_proc WHERE oid = ANY (ARRAY(SELECT (regexp_matches(tree, 'funcid (\d+)', 'g'))[1]::oid FROM defaults)))
 SELECT (SELECT xmin::text FROM pg_proc WHERE oid = $1::oid), NOT EXISTS (
@@ -70,13 +76,10 @@ SELECT (SELECT xmin::text FROM pg_proc WHERE oid = $1::oid), NOT EXISTS (
     UNION ALL SELECT FROM called WHERE oid >= 16384 AND provolatile <> 'i'
     UNION ALL SELECT FROM pg_proc WHERE provolatile <> 'i' AND NOT (provolatile = 's' AND prolang IN (12, 13))
       AND oid = ANY (ARRAY(SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384))
-    UNION ALL SELECT FROM used u WHERE oid < 16384 OR relnamespace = 'pgfanout'::regnamespace OR relkind <> 'r' OR relhasrules OR relrowsecurity OR relhassubclass OR EXISTS (
-      SELECT FROM pg_proc WHERE oid = $1 AND provolatile <> 'v'
-      UNION ALL SELECT FROM pg_trigger WHERE tgrelid = u.oid AND tgenabled IN ('R', 'A')
-      UNION ALL SELECT FROM pg_inherits WHERE inhrelid = u.oid
-      UNION ALL SELECT FROM pgfanout.replicated_tables WHERE table_oid::oid = u.oid
-      UNION ALL SELECT FROM pg_attribute WHERE attrelid = u.oid AND attnum > 0 AND atttypid >= 16384 AND (SELECT typtype = 'd' FROM pg_type WHERE oid = atttypid))),
-  EXISTS (TABLE used),
+    UNION ALL SELECT FROM used u WHERE oid < 16384 OR relnamespace = 'pgfanout'::regnamespace OR relkind NOT IN ('r', 'p') OR relhasrules OR relrowsecurity
+      OR (SELECT provolatile <> 'v' FROM pg_proc WHERE oid = $1) OR is_written AND (may_be_replicated OR EXISTS (
+        SELECT FROM pg_attribute WHERE attrelid = u.oid AND attnum > 0 AND atttypid >= 16384 AND (SELECT typtype = 'd' FROM pg_type WHERE oid = atttypid)))),
+  (SELECT bool_or(may_be_replicated) FROM used),
   ARRAY(SELECT proname::text FROM called WHERE provolatile <> 'i' UNION SELECT 'now' FROM defaults WHERE tree ~ '\{SQLVALUEFUNCTION :op \d+ :type (?!19 |1082 )|\{COERCEVIAIO '),
   ` + hashTriggerObjectsSQL
 
@@ -116,15 +119,18 @@ func queueTriggerProof(batch *pgx.Batch, trigger triggerRow, proofs map[pg.OID]*
 		proof.effects |= effectRowChange
 	}
 	batch.Queue(triggerObjectsSQL, trigger.FunctionOID, functionNames, schemaNames, tableNames, writtenSchemaNames, writtenNames).QueryRow(func(row pgx.Row) error {
-		var usesTable bool
+		var readsReplicatedTable *bool
 		var version *string
 		var hash *int64
 		var mutableNames []string
-		if err := row.Scan(&version, &isSupported, &usesTable, &mutableNames, &hash); err != nil || !isSupported || version == nil || *version != trigger.FunctionVersion {
+		if err := row.Scan(&version, &isSupported, &readsReplicatedTable, &mutableNames, &hash); err != nil || !isSupported || version == nil || *version != trigger.FunctionVersion {
 			return err
 		}
-		if usesTable {
+		if readsReplicatedTable != nil {
 			proof.effects |= effectOrder
+			if *readsReplicatedTable {
+				proof.effects |= effectReplicatedRead
+			}
 		}
 		for _, name := range mutableNames {
 			effects, isKnown := builtInEffects[name]
@@ -189,6 +195,7 @@ func (t *Table) AllowBatchedTriggers(rowLocalNames []string) {
 			}
 		}
 		addKinds(&t.SharedTimeKinds, effectTime)
+		addKinds(&t.ReadingKinds, effectReplicatedRead)
 		addKinds(&writingKinds, effectWrite)
 		addKinds(&t.RowChangingKinds, effectRowChange)
 		if isBefore {

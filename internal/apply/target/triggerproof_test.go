@@ -14,9 +14,9 @@ import (
 
 func describeBatching(table *target.Table) string {
 	var words []string
-	for index, kinds := range []target.OperationKind{table.BatchedKinds, table.OrderedKinds, table.SharedTimeKinds, table.VersionedKinds} {
+	for index, kinds := range []target.OperationKind{table.BatchedKinds, table.OrderedKinds, table.SharedTimeKinds, table.VersionedKinds, table.ReadingKinds} {
 		if kinds&table.BatchedKinds&target.Update != 0 {
-			words = append(words, []string{"batched", "ordered", "time", "versioned"}[index])
+			words = append(words, []string{"batched", "ordered", "time", "versioned", "reading"}[index])
 		}
 	}
 	return strings.Join(words, " ")
@@ -38,11 +38,12 @@ func TestTriggersAreProvenBySourceAndCatalog(t *testing.T) {
 		{statement: "NEW.note := txid_current()"},
 		{statement: "NEW.note := set_config('a.b', 'c', true)"},
 		{statement: "PERFORM pg_notify('a', 'b')"},
-		{statement: "NEW.note := (SELECT count(*) FROM item)"},
+		{statement: "NEW.note := (SELECT count(*) FROM item)", expected: "batched ordered reading"},
+		{statement: "NEW.note := (SELECT count(*) FROM audit)", setupSQL: "INSERT INTO pgfanout.replicated_tables VALUES (1, 'audit')", expected: "batched ordered reading"},
 		{statement: "NEW.note := (SELECT count(*) FROM audit, pg_class)"},
 		{statement: "NEW.note := (SELECT count(*) FROM pgfanout.positions)"},
 		{statement: "NEW.note := (SELECT count(*) FROM audit)", setupSQL: "ALTER FUNCTION observe STABLE"},
-		{statement: "NEW.note := (SELECT count(*) FROM audit)", setupSQL: "CREATE TABLE child () INHERITS (audit)"},
+		{statement: "NEW.note := (SELECT count(*) FROM audit)", setupSQL: "CREATE TABLE child () INHERITS (audit)", expected: "batched ordered reading"},
 		{statement: "SELECT a.get_xid INTO NEW.note FROM audit a", setupSQL: "CREATE FUNCTION get_xid(audit) RETURNS int8 RETURN txid_current()"},
 		{statement: "INSERT INTO pg_temp.audit VALUES (1)"},
 		{statement: "NEW.note := upper(1)", setupSQL: "CREATE FUNCTION upper(int) RETURNS int8 RETURN txid_current()"},

@@ -39,7 +39,7 @@ func TestSummaryListsNamesAndEffects(t *testing.T) {
 		"BEGIN NEW.a := 'unknown'; NEW.b := ' NOW '; RETURN OLD; END":                                       "functions now; columns a b; skips",
 		"BEGIN /* a ** b / c */ NEW.a := s.f(g(OLD.a)) -- h(); '\n + 1.5; NULL; END":                        "functions f g; columns a",
 		"BEGIN PERFORM (NEW).f.g, t.h, NEW.a, s.t.i FROM s.t; END":                                          "functions f g h i perform t; tables s.t",
-		"BEGIN NEW.a := 1. FROM a, (ONLY b JOIN c USING (id)), LATERAL (TABLE d) e; END":                     "functions lateral; tables .a .only .b .c .id .lateral .table .d; columns a",
+		"BEGIN NEW.a := 1. FROM a, (ONLY b JOIN c USING (id)), LATERAL (TABLE d) e; END":                    "functions lateral; tables .a .only .b .c .id .lateral .table .d; columns a",
 		"DECLARE n int := (SELECT 1 FROM a); BEGIN SELECT 1, 2 INTO STRICT n, NEW.a FROM b FOR UPDATE; END": "tables .a .b; columns a",
 		"BEGIN WITH d AS (DELETE FROM a USING b RETURNING *) UPDATE ONLY s.c SET n = 1; END":                "functions as; tables .a .b s.c; writes .a s.c; changes rows",
 		"BEGIN INSERT INTO a (b) VALUES (NEW.b) ON CONFLICT (b) DO UPDATE SET n = a.n + 1; END":             "functions conflict n values; tables .a; writes .a; changes rows",
