@@ -1,6 +1,7 @@
 package target
 
 import (
+	"slices"
 	"strconv"
 
 	"pgfanout/internal/base/pg"
@@ -25,7 +26,7 @@ type executorCall struct {
 
 // addToCall makes the table's executor run the prepared statement sql with the arguments, which are SQL. The Writer's inputs have their values.
 func (w *Writer) addToCall(t *Table, s *shape, sql string, arguments []byte, parameterTypes ...pg.OID) {
-	e, size := t.executor, w.getInputSize()
+	e, size := w.chooseExecutor(t, s), w.getInputSize()
 	w.useExecutor(e)
 	// Code can change the settings by which the next statement's literals are read, and only the end of a call restores them.
 	if pending := w.call.executor; pending != nil && (w.call.mayChangeSettings || *pending != *e || w.call.size+size > maxCallSize || len(w.call.commands) > maxCommandsSize) {
@@ -36,12 +37,27 @@ func (w *Writer) addToCall(t *Table, s *shape, sql string, arguments []byte, par
 		w.Conn.Defer(w.queueCall)
 	}
 	w.call.size += size
-	w.call.mayChangeSettings = e.hasCode && (!t.hasOnlyProvenCode || !s.isBatched)
+	w.call.mayChangeSettings = t.executor.hasCode && (!t.hasOnlyProvenCode || !s.isBatched)
 	w.call.commands = strconv.AppendQuote(append(w.call.commands, "EXECUTE "...), w.Conn.Prepare(sql, parameterTypes...))
 	if len(arguments) > 0 {
 		w.call.commands = append(append(append(w.call.commands, '('), arguments...), ')')
 	}
 	w.call.commands = append(w.call.commands, ';')
+}
+
+// chooseExecutor lets the tables without code share the calls of a table whose triggers are batched, if they have the same executor.
+// The choice lasts for the connection, because the server plans a statement again whenever its search_path differs.
+func (w *Writer) chooseExecutor(t *Table, s *shape) *executor {
+	withCode := *t.executor
+	withCode.hasCode = true
+	index := slices.IndexFunc(w.batchedExecutors, func(batched *executor) bool { return *batched == withCode })
+	if index >= 0 {
+		return w.batchedExecutors[index]
+	}
+	if s.isBatched && t.executor.hasCode {
+		w.batchedExecutors = append(w.batchedExecutors, t.executor)
+	}
+	return t.executor
 }
 
 // addTriggerFiring reports whether the deferred call is that of e, and then queues it with the effect of formatTriggerFiring.

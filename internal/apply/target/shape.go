@@ -43,7 +43,7 @@ func (s *shape) hasNew() bool { return s.kinds&^(Delete|ProbeKey|lockRow|require
 
 // canQuery reports whether code that the statement runs needs the default planner settings.
 func (t *Table) canQuery(s *shape) bool {
-	return s.kinds&t.QueryKinds != 0 && (!s.isBatched || s.kinds&t.ReadingKinds != 0)
+	return s.kinds&t.QueryKinds != 0 && !s.isBatched
 }
 
 // usesMerge applies to UPDATE and DELETE. PostgreSQL 18 fails a MERGE that it prunes at its start to a partition

@@ -55,6 +55,7 @@ type Writer struct {
 	report         tidReport
 
 	call               executorCall
+	batchedExecutors   []*executor // see chooseExecutor
 	arrayPortalCount   int64
 	arguments, literal []byte // see formatArguments
 
