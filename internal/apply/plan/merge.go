@@ -18,6 +18,8 @@ func (p *Planner) mergeStep(batch *Batch, last write, next *step, oldKey, newKey
 	table := next.table
 	previous := batch.findMergeableStep(last, table)
 	switch {
+	case previous != nil && previous.Kind == target.ProbeKey && next.Kind == target.Insert:
+		return last.index, p.replaceProbe(previous, next)
 	case previous == nil || !previous.Kind.IsChange() || table.QueryKinds&(previous.Kind|next.Kind) != 0 || !table.AcceptsMerge():
 		return 0, false
 	case next.Kind == target.Insert:
@@ -82,6 +84,15 @@ func (p *Planner) mergeDelete(batch *Batch, previous, next *step) bool {
 	if table.HasChecks() {
 		batch.steps = append(batch.steps, step{Operation: target.Operation{Kind: target.Validate, New: replaced.New}, table: table})
 	}
+	return true
+}
+
+// replaceProbe replaces a probe of mergeDelete by the INSERT next, which fails for the same key.
+func (p *Planner) replaceProbe(probe, next *step) bool {
+	if !p.loadVersion(probe, probe.Old, p.newValues) {
+		return false
+	}
+	probe.Operation = next.Operation
 	return true
 }
 

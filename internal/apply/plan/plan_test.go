@@ -421,3 +421,28 @@ func TestOnlyInsertsAwaitAPreparedDelete(t *testing.T) {
 		planner.AddVerdict(preparePlanner.TakeReleases(keys), schedule.GetVerdictIndex(sequence))
 	}
 }
+
+func TestRepeatedInsertAndDeleteOfAKeyLeaveOneProbe(t *testing.T) {
+	table := loadVariants(t)[0].table
+	var planner Planner
+	batch := NewBatch(1, false, 0)
+	for range 10 {
+		for _, operation := range []target.Operation{{Kind: target.Insert, New: row{"1", "a", "0"}.encode()}, {Kind: target.Delete, Old: row{"1"}.encode()}} {
+			if err := planner.Add(batch, table, operation); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	probeCount := 0
+	for _, statement := range batch.GetStatements(nil) {
+		if kind := statement.Operations[0].Kind; kind != target.Validate {
+			probeCount += len(statement.Operations)
+			if kind != target.ProbeKey {
+				t.Errorf("kind of a statement: expected %d, actual %d", target.ProbeKey, kind)
+			}
+		}
+	}
+	if probeCount != 1 {
+		t.Errorf("probes: expected 1, actual %d", probeCount)
+	}
+}
