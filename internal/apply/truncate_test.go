@@ -1,6 +1,7 @@
 package apply_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -44,7 +45,14 @@ func TestFingerprintTakesNoTableLock(t *testing.T) {
 }
 
 func TestTruncateSharesBatchesWithOtherTransactions(t *testing.T) {
-	top, subscriber := start(t, "CREATE TABLE staging (id int PRIMARY KEY, round int); CREATE TABLE item (id int PRIMARY KEY)", "")
+	for _, owner := range []string{"CURRENT_USER", "app"} {
+		t.Run(owner, func(t *testing.T) { applyRepeatedTruncations(t, owner) })
+	}
+}
+
+func applyRepeatedTruncations(t *testing.T, owner string) {
+	const tablesSQL = "CREATE TABLE staging (id int PRIMARY KEY, round int); CREATE TABLE item (id int PRIMARY KEY)"
+	top, subscriber := start(t, tablesSQL, tablesSQL+"; CREATE ROLE app; ALTER TABLE staging OWNER TO "+owner)
 	top.RequireConverged(t)
 	var statements []string
 	for round := range 60 {
@@ -59,4 +67,10 @@ func TestTruncateSharesBatchesWithOtherTransactions(t *testing.T) {
 	top.RequireConverged(t)
 	requireNoReplay(t, subscriber)
 	requireText(t, subscriber.Database, "SELECT (count(DISTINCT xmin::text) < 60)::text FROM item", "true")
+	// Only a repeated TRUNCATE deletes rows, and a backend reports its counters when it exits.
+	subscriber.Applier.Kill()
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		_, err := topology.QueryValue[int](ctx, subscriber.GetDSN(), "SELECT 1 FROM pg_stat_user_tables WHERE relname = 'staging' AND n_tup_del > 0")
+		return err
+	}))
 }

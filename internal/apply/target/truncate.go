@@ -75,16 +75,13 @@ func (t *Truncation) formatStatement(names []string) string {
 // WriteTruncation queues the statements that empty the tables. A repeated TRUNCATE becomes a DELETE of the
 // rows that the transaction has written since, which replaces no files.
 func (w *Writer) WriteTruncation(truncation *Truncation) {
-	var names []string
 	canDelete := truncation.IsRepeated && !truncation.RestartsIdentity
 	for _, table := range truncation.Tables {
-		names = append(names, table.name)
-		canDelete = canDelete && !table.IsSequential && !table.IsConfined() && !table.definition.relation.MayBePublished
+		canDelete = canDelete && !table.IsSequential && !table.definition.relation.MayBePublished
 	}
-	names = slices.Compact(names)
 	if canDelete { // the earlier TRUNCATE has locked the names
-		for _, name := range names {
-			w.Conn.Queue("DELETE FROM " + name + " WHERE true")
+		for _, table := range slices.CompactFunc(slices.Clone(truncation.Tables), func(left, right *Table) bool { return left.name == right.name }) {
+			w.deleteAllRows(table)
 		}
 		w.Conn.Queue("SELECT pgfanout.require_no_referencing_rows('{" + joinMemberOIDs(truncation.Tables) + "}')")
 		return
@@ -104,6 +101,16 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 		if truncation.RestartsIdentity {
 			w.Conn.Queue("SELECT pgfanout.restart_sequences($1::int8::oid)", int64(table.OID))
 		}
+	}
+}
+
+func (w *Writer) deleteAllRows(t *Table) {
+	sql := "DELETE FROM " + t.name + " WHERE true"
+	if t.IsConfined() {
+		w.inputs = w.inputs[:0]
+		w.queueConfinedInputs(t, &shape{}, sql, 1)
+	} else {
+		w.Conn.Queue(sql)
 	}
 }
 
