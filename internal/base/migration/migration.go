@@ -64,7 +64,7 @@ func (s *Schema) IsInstalled(ctx context.Context, conn *pgx.Conn) (bool, error) 
 
 // HasPendingMigration reports whether Migrate would create or alter tables.
 func (s *Schema) HasPendingMigration(ctx context.Context, conn *pgx.Conn) (bool, error) {
-	steps, err := s.listPendingSteps(ctx, conn)
+	steps, _, err := s.listPendingMigrations(ctx, conn)
 	return slices.ContainsFunc(steps, s.isRequiredMigration), err
 }
 
@@ -163,23 +163,24 @@ func (s *Schema) applyOptionalStep(ctx context.Context, conn *pgx.Conn, next ste
 	return err
 }
 
-func (s *Schema) listPendingSteps(ctx context.Context, conn *pgx.Conn) ([]step, error) {
+// listPendingMigrations also returns the result of readHistory.
+func (s *Schema) listPendingMigrations(ctx context.Context, conn *pgx.Conn) ([]step, map[string]string, error) {
 	isInstalled, err := s.IsInstalled(ctx, conn)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	digests, err := s.readHistory(ctx, conn)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	migrations, err := s.readFiles("migrations")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	restoredCount := 0
 	if isInstalled && len(digests) == 0 {
 		if restoredCount, err = countRestoredMigrations(ctx, conn, migrations); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	var pending []step
@@ -192,7 +193,14 @@ func (s *Schema) listPendingSteps(ctx context.Context, conn *pgx.Conn) ([]step, 
 			pending = append(pending, next)
 		}
 	}
+	return pending, digests, nil
+}
 
+func (s *Schema) listPendingSteps(ctx context.Context, conn *pgx.Conn) ([]step, error) {
+	pending, digests, err := s.listPendingMigrations(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
 	functions, err := s.readFiles("functions")
 	if err != nil || len(functions) == 0 {
 		return pending, err
