@@ -30,7 +30,7 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 
 | Subject | Done | Open |
 |---|---|---|
-| Copies | [Pending keys](decisions/pending-keys.md) for added tables, widened filters and `resync --table`, also with keys that are inserted again; [narrower filters and rows that move](decisions/changed-filters.md); `repair --key` and `--conflict` | **The pause of 2 s at 20 million rows is not shown:** the last run had 3.1 to 4.3 s, and the two changes that followed [its profile](decisions/pending-keys.md#the-profile-of-that-pause) are not measured at that size. A narrower filter pauses for its `DELETE`, about 20 s at that size. A unique index without the filter's columns can still roll back the early insertion. Behind 10 million pending rows, `repair --key` takes about 7 s instead of 2 s. Not started: and `copy_dsn`. |
+| Copies | [Pending keys](decisions/pending-keys.md) for added tables, widened filters and `resync --table`, also with keys that are inserted again; [narrower filters and rows that move](decisions/changed-filters.md); `repair --key` and `--conflict` | **The pause of 2 s at 20 million rows is not shown:** the last run had 3.1 to 4.3 s, and the two changes that followed [its profile](decisions/pending-keys.md#the-profile-of-that-pause) are not measured at that size. A narrower filter pauses for its `DELETE`, about 20 s at that size. A unique index without the filter's columns can still roll back the early insertion. Behind 10 million pending rows, `repair --key` takes about 7 s instead of 2 s. |
 | First copy | [Swaps](decisions/first-copy-in-production.md) beside a standby, and with foreign keys, triggers, policies, views and partitions; [`copy_dsn`](decisions/copies-from-a-standby.md) | A table that is published through its root, a materialized view, an owner's function or more than 200 tables still send all tables through one backend. A copy that has lost its standby does not return to it. |
 | Failures | Standby appliers, asynchronous standbys, `restore_command`, `wait_for_lsn`, rolling upgrades, [`upgrade-publisher`](decisions/publisher-upgrade.md#what-remains), the topology with Patroni | `upgrade-publisher` has not run under the history checker, or under Patroni. The Patroni tests are not part of CI. The alerts for standby appliers, standbys and unfinished upgrades have not been seen to fire. |
 | Many subscriptions | Routing by constants, a queue of first copies, `[subscription_defaults]`, `resync --lost`, the summary of `status`, a dashboard | **1,000 real appliers do not start on 32 cores:** about 700 were current, and hundreds kept returning to `disconnected` before any load. That was not profiled. An idle subscription costs about 1.1% of a core and 24 txn/s, against targets of 0.1% and 1. Each applier is still a process of 16 MiB. The backlog of a small slice is no faster. The Dockerfile has not been built. Routing has not run with partitions. |
