@@ -17,7 +17,8 @@ So only fewer subscriber transactions can help.
 | Search the source for dangerous words | Release 0.1.0 did that, and missed cases. |
 | **Parse a subset of PL/pgSQL, and check every object that a name can denote** | Taken. Anything outside the subset stays isolated, so an omission costs only time. |
 
-The parser resolves no name. It lists the names, and the catalog query requires that *all* functions and tables of such a name, and all user-defined operators and casts, are harmless. The proof is thus independent of
+The first parser had a grammar of expressions, which excluded every query, and so the common triggers that maintain a summary. It also accepted `NEW.xmin`, by reading. The second ("Prove triggers that query tables which are not replicated")
+parses only statements, and lists each name in a position where SQL permits a function or a table. It resolves no name: the catalog query requires that *all* functions and tables of such a name, and all user-defined operators and casts, are harmless. The proof is thus independent of
 `search_path` and of overload resolution. `CREATE OR REPLACE FUNCTION` discards no plan of the table, so its guard cannot notice it. Each batch instead compares a hash of those catalog rows.
 
 ## What a batch may change
@@ -25,9 +26,11 @@ The parser resolves no name. It lists the names, and the catalog query requires 
 | Effect of the trigger | Treatment |
 |---|---|
 | None besides its row | Every version is written, in parallel batches. |
-| `INSERT`, a sequence or the clock | The changes keep their stream order. Consecutive ones of a table share a `MERGE`, which ends at a repeated row. Other tables stay parallel, because the written table is not replicated. |
+| A table that is not replicated, a sequence or the clock | The changes keep their stream order. Consecutive ones of a table share a `MERGE`, which ends at a repeated row. Other tables stay parallel, because the written table is not replicated. |
+| `UPDATE` or `DELETE` of such a table | A batch also ends after 128 changes, because the versions of a summary's row cannot be pruned before the commit. The number was not tuned. |
+| A read of a replicated table | Each change is a barrier, as before, but needs no commit. |
 | `now()` | The batch has one time, and such batches use one connection, so that the times increase. |
-| `now()` and `INSERT` | A batch also ends before a transaction that changes one of its rows again, so a history table never has two versions of a row with one time. |
+| `now()` and a write | A batch also ends before a transaction that changes one of its rows again, so a history table never has two versions of a row with one time. |
 
 The shared `now()` is the one visible difference from separate transactions. It is still the start of the transaction that makes the row visible. No way was found to give a trigger another `now()`: the
 [offsets of defaults](time-defaults.md) replace the expression in the statement, and a trigger overwrites that value. A batch must not mix both kinds of time, or a row is updated before its insertion.
@@ -35,3 +38,26 @@ The shared `now()` is the one visible difference from separate transactions. It 
 Audit triggers on several tables of one transaction still need a statement at each change of the table, because their common order is visible. Only the declaration removes that order.
 
 ## Gain
+
+Single runs on a busy machine, of 30,000 transactions. The figures are the CPU time of the subscriber's backends in ms, and include the start.
+
+| Workload of the suite `triggers` | Batched | ... and tables without code share the call, with one planner mode | Built-in, in the two series |
+|---|---|---|---|
+| `replicated_lookup` | 3,562 | 1,167 | 494; 632 |
+| `summary_table` | 1,154 | 655 | 818; 544 |
+| `timestamps_on_all_tables` | 434 | | 426 |
+| `audit_of_all_tables` | 1,294 | | 732 |
+| `audit_with_xid`, which has no proof | 5,349 | | 743 |
+
+In `subscriber_audit`, 39% of the backend's time is the trigger, and most of the rest is the lookup and pruning of hot rows. [The manual](../../docs/performance.md#triggers) has the rates.
+
+## What remains
+
+- A trigger without a proof is as slow as before. Each of its rows needs an executor call, because its code can change `session_replication_role`, which only the applier's role can restore.
+- A trigger that needs a statement for each change pays about 20 µs for `EXECUTE`, which built-in replication does not.
+
+## Tests
+
+`TestRandomProvenTriggers` compares the events and rows with those of built-in replication. It fails without the order between tables, and without the barrier of a reading trigger. The tests in `batchedtrigger_test.go` fail without the hash,
+without the end of a batch at a repeated row, and if a batch mixes both kinds of time. The fault campaign's feature `triggers` gives one subscriber an ordinary owner and two such triggers. Its first check took a copy's
+subtransactions for merged versions, and now uses the top-level XID.

@@ -18,11 +18,11 @@ The calls for the dependent docks, the dependent orders and the deferred trigger
 |---|---|
 | Write tables without owner code directly | Unsafe; see [confinement roles](confinement-roles.md). A guard that fails at every analysis outside an executor does not help: `ExecOpenIndices` simplifies the expressions of an index that `CREATE INDEX CONCURRENTLY` has added since the plan was validated. By reading. |
 | Skip the check of the prepared statements if no code has run | No proof was found. A guard is itself a prepared statement, which the code could have replaced. |
-| Pass the arrays in a portal, which the statement reads with a function | Built and run on freight, but not timed on a quiet machine. An earlier SQL experiment suggests 1.5 µs for each row. The server analyzes the statement again as the owner, who would need `USAGE` on the schema `pgfanout`, and with that could alter its executor. The executors have since moved to a schema of their own, so this is the next option to time. |
-| Print the literals in the applier | Not built. It needs an exact text form for every type of the subscriber. |
+| Pass the arrays in a portal, which the statement reads with a function | Taken later; see below. |
+| Print the literals in the applier | Taken later; see below. |
 | **One call for consecutive statements of the same executor, and for the deferred triggers** | Taken. The calls of a batch fell from 9.5 to 3.3. |
 
-Each statement is bound to a portal that returns its command, so the number of prepared statements does not grow with the combinations. The pipeline queues the call before any other statement, and
+The pipeline queues the call before any other statement, and
 when a caller asks for the statement count. Replays and large transactions therefore still have one call for each statement, and name the row that has failed. A table with code ends a call,
 because that code can change `DateStyle` before the next literal is read.
 
@@ -35,6 +35,20 @@ The change alone, in three alternating runs of `testbed bench catchup-1 catchup-
 | 1% two-phase, txn/s | 59,452; 73,974; 81,961 | 89,851; 79,840; 88,540 | +20%; the ranges overlap, and the last pair gives +8% |
 | 5% two-phase, txn/s | 20,985; 19,082; 22,929 | 24,495; 26,173; 27,584 | +25% |
 | Lag at 2,000 txn/s, p50, ms | 2.61; 2.29; 2.38 | 1.61; 1.45; 1.47 | -38% |
+
+## Parameters
+
+At first, each statement had a second prepared statement and a portal, in which the server printed its parameters as literals. A survey of 39 workloads against 10f5c061, in single runs on a contended host, found most 10% to 45% slower.
+
+| Change | Why | Gain on a busy machine |
+|---|---|---|
+| Arrays stay binary, in a portal that the statement reads with `pgfanout.fetch_arrays` | One portal for each *parameter* would have left the statements unchanged, but was estimated to pay only from 100 rows. | In the profile of freight's backends, receiving and fetching the arrays now take 7%, and the writes 84%. Two alternating runs were within the noise. |
+| The applier prints the remaining literals | The applier already had an exact text for every type. With 2,500 tables, the writes took 13% of the backends' time, `pg_prepared_statement` 13%, and joining the commands, which was quadratic, 7%. | `tables_2500`: from 4,697 to 11,766 txn/s, against 20,720 for built-in replication (one run) |
+
+The owner needs `USAGE` on the schema `pgfanout` for the first, which it has once the executors have their own schema. Otherwise its arrays are literals. So are those of a statement that reads its rows twice, because a portal
+cannot be rewound. `money` passes through a cursor, because its text depends on `lc_monetary`, which an owner's code can change. `TestValuesOfEveryTypeReachAnExecutorUnchanged` compares the stored bytes for all three ways.
+
+A call without a statement takes about 70 µs with 30 prepared statements: 10 to enter, 6 in the executor, and 40 to leave. Its profile is flat, and `pg_prepared_statement` is the largest part with 13%. No change was found that saves more than a tenth.
 
 ## What remains with 5,000 transactions in doubt
 
