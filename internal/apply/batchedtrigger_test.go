@@ -90,12 +90,12 @@ func TestChangedObjectEndsTriggerBatches(t *testing.T) {
 }
 
 func TestDeclaredTriggerSharesBatchesInRowOrder(t *testing.T) {
-	top, subscriber := start(t, versionedTableSQL, formatTriggerSchema("AFTER UPDATE", formatAuditInsert("current_user || current_setting('application_name')")))
+	top, subscriber := start(t, versionedTableSQL, formatTriggerSchema("AFTER UPDATE", formatAuditInsert("current_user || pg_backend_pid()")))
 	subscriber.Keys = topology.Keys{"row_local_triggers": []string{"public.observe", "public.absent"}}
 	topology.RequireNoError(t, top.WriteConfig())
 	commitBacklog(t, top, formatVersions(1, 400))
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
-	requireText(t, subscriber.Database, `SELECT concat_ws(' ', count(*) FILTER (WHERE context LIKE 'apppgfanout%' AND transaction_number = id + 20 * (version - 1)), count(DISTINCT xid) < 50)
+	requireText(t, subscriber.Database, `SELECT concat_ws(' ', count(*) FILTER (WHERE context LIKE 'app%' AND transaction_number = id + 20 * (version - 1)), count(DISTINCT xid) < 50)
 		FROM (SELECT *, xmin::text AS xid, rank() OVER (PARTITION BY id ORDER BY number) AS version FROM audit) versions`, "400 t")
 	result, err := top.RunCommand(t.Context(), "check")
 	topology.RequireNoError(t, err)

@@ -38,7 +38,7 @@ The change alone, in three alternating runs of `testbed bench catchup-1 catchup-
 
 ## Parameters
 
-At first, each statement had a second prepared statement and a portal, in which the server printed its parameters as literals. A survey of 39 workloads against 10f5c061, in single runs on a contended host, found most 10% to 45% slower.
+At first, each statement had a second prepared statement and a portal, in which the server printed its parameters as literals. A survey of 40 workloads against 10f5c061, in single runs on a contended host, found most of them slower, by up to half.
 
 | Change | Why | Gain on a busy machine |
 |---|---|---|

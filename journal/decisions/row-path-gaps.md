@@ -11,7 +11,7 @@ Several workloads were at or below built-in replication, or slower than at 10f5c
 |---|---|---|---|
 | `hot_delete_reinsert` | Each INSERT and DELETE of one key left a probe in its own round: 34,000 statements | The next INSERT replaces the probe | From 623 and 717 to 234; 10f5c061 took 319 to 545 |
 | `truncate` | A repeated TRUNCATE became a DELETE only on a superuser's table | The DELETE runs in the executor | From 2,081 and 2,790 to 923; 10f5c061 took 1,533 to 1,630 |
-| `tables_2500` | A round trip for the executor of each table | One for each role | 265 of the control connection's 1,415 |
+| `tables_2500` | A round trip for the executor of each table | One for each role | The queries took 265 ms; the gain was not measured |
 
 ## Measured, and not changed
 

@@ -320,10 +320,8 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		if err := loadDatabaseRow(ctx, conn, definitions); err != nil {
 			return err
 		}
-		if isInstalled {
-			if err := loadTriggerProofs(ctx, conn, definitions); err != nil {
-				return err
-			}
+		if err := loadTriggerProofs(ctx, conn, definitions); err != nil {
+			return err
 		}
 		return loadColumnTypes(ctx, conn, definitions)
 	})

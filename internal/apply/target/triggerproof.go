@@ -39,7 +39,8 @@ var builtInEffects = func() map[string]triggerEffects {
 	for effects, names := range map[triggerEffects]string{
 		0: `random gen_random_uuid uuidv4 current_database concat concat_ws format length text textanycat anytextcat quote_literal quote_nullable array_to_string
 			to_char to_date to_number to_timestamp to_tsvector timezone timestamp timestamptz date date_part date_trunc extract timestamptz_pl_interval timestamptz_mi_interval
-			to_json to_jsonb row_to_json array_to_json json_build_object jsonb_build_object json_build_array jsonb_build_array json_agg jsonb_agg generate_series`,
+			to_json to_jsonb row_to_json array_to_json json_build_object jsonb_build_object json_build_array jsonb_build_array json_agg jsonb_agg generate_series
+			numeric money time timetz make_timestamptz current_setting inet_client_addr inet_client_port pg_trigger_depth`,
 		effectOrder: "nextval clock_timestamp timeofday uuidv7",
 		effectTime:  "now transaction_timestamp statement_timestamp",
 	} {
@@ -56,6 +57,11 @@ type triggerProof struct {
 	effects  triggerEffects
 	guardSQL string // fails if the proof is outdated
 }
+
+// canProveTriggersSQL is false if a command examines the store of an earlier release, or one that its role cannot read.
+const canProveTriggersSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_proc, pg_catalog.pg_class c WHERE proname = 'hash_trigger_objects'
+  AND pronamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = 'pgfanout' AND pg_catalog.has_schema_privilege(oid, 'USAGE'))
+  AND relname = 'replicated_tables' AND relnamespace = pronamespace AND pg_catalog.has_table_privilege(c.oid, 'SELECT'))`
 
 // hashTriggerObjectsSQL has the first parameters of triggerObjectsSQL.
 const hashTriggerObjectsSQL = "pgfanout.hash_trigger_objects($1, $2, $3, $4)"
@@ -83,7 +89,7 @@ SELECT (SELECT xmin::text FROM pg_proc WHERE oid = $1::oid), NOT EXISTS (
   ARRAY(SELECT proname::text FROM called WHERE provolatile <> 'i' UNION SELECT 'now' FROM defaults WHERE tree ~ '\{SQLVALUEFUNCTION :op \d+ :type (?!19 |1082 )|\{COERCEVIAIO '),
   ` + hashTriggerObjectsSQL
 
-// loadTriggerProofs sets triggerProofs in the definitions. It requires the store's functions.
+// loadTriggerProofs sets triggerProofs in the definitions.
 func loadTriggerProofs(ctx context.Context, conn *pgx.Conn, definitions []*definition) error {
 	proofs := map[pg.OID]*triggerProof{}
 	batch := &pgx.Batch{}
@@ -98,6 +104,10 @@ func loadTriggerProofs(ctx context.Context, conn *pgx.Conn, definitions []*defin
 	}
 	if batch.Len() == 0 {
 		return nil
+	}
+	var canProve bool
+	if err := conn.QueryRow(ctx, canProveTriggersSQL).Scan(&canProve); err != nil || !canProve {
+		return err
 	}
 	return conn.SendBatch(ctx, batch).Close()
 }

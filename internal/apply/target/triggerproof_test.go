@@ -28,6 +28,7 @@ func TestTriggersAreProvenBySourceAndCatalog(t *testing.T) {
 		{statement: "NEW.note := upper(OLD.note) || current_user", expected: "batched"},
 		{statement: "NEW.note := get_constant()", setupSQL: "CREATE FUNCTION get_constant() RETURNS int IMMUTABLE RETURN 1", expected: "batched"},
 		{statement: "NULL", condition: "WHEN (OLD.* IS DISTINCT FROM NEW.*)", setupSQL: "CREATE EXTENSION pg_trgm; CREATE EXTENSION citext", expected: "batched"},
+		{statement: "NEW.note := current_setting('a.b', true)::numeric(9, 2)::varchar(9)", expected: "batched"},
 		{statement: "NEW.note := LOCALTIMESTAMP", expected: "batched time"},
 		{statement: "NEW.note := clock_timestamp()", expected: "batched ordered"},
 		{statement: insertion, setupSQL: "ALTER TABLE audit ADD number serial, ADD name text DEFAULT current_user", expected: "batched ordered"},
@@ -61,6 +62,7 @@ func TestTriggersAreProvenBySourceAndCatalog(t *testing.T) {
 		{statement: insertion, setupSQL: "CREATE DOMAIN own_xid AS int8 DEFAULT txid_current(); ALTER TABLE audit ADD xid own_xid"},
 		{statement: insertion, setupSQL: "INSERT INTO pgfanout.replicated_tables VALUES (1, 'audit')"},
 		{statement: insertion, setupSQL: "CREATE TABLE parent (); ALTER TABLE audit INHERIT parent"},
+		{statement: "NULL", setupSQL: "DROP FUNCTION pgfanout.hash_trigger_objects"}, // as in release 0.4.0; this case must be the last
 	}
 	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
 		conn := pgserver.StartForTest(t, pgserver.Options{Version: version}).ConnectForTest(t, "postgres")
