@@ -25,7 +25,7 @@ func (w *Writer) canFetchArrays(t *Table, s *shape) bool {
 	if !t.IsConfined() || !t.executor.canFetchArrays || s.isSingleRow {
 		return false
 	}
-	hasSeveralSources := t.matchesAllColumns() && s.kinds != Insert || s.kinds == CountKey && len(t.DeferrableKeys) > 1 || s.kinds == VerifyUnique
+	hasSeveralSources := t.matchesAllColumns() && s.kinds&^(Insert|Validate|ValidateIndexRow) != 0 || s.kinds == CountKey && len(t.DeferrableKeys) > 1 || s.kinds == VerifyUnique
 	return !hasSeveralSources && w.getInputSize() <= maxFetchedSize
 }
 
@@ -52,10 +52,11 @@ func (b *builder) getFetchedSource() string {
 
 // queueFetchedArrays is queueConfinedInputs for shape.fetchesArrays.
 func (w *Writer) queueFetchedArrays(t *Table, s *shape, sql string, rowCount int) {
-	// A plan can omit the function, and so leave its portal open until the commit.
 	w.arrayPortalCount++
 	portal := "pgfanout_arrays_" + strconv.FormatInt(w.arrayPortalCount, 10)
 	w.addToCall(t, s, sql, []byte("'"+portal+"'"))
+	// pgfanout.fetch_arrays cannot close the portal: a plan can omit that function, and another owner's code could then read the rows.
+	w.call.commands = append(w.call.commands, "CLOSE "+portal+";"...)
 	query := []byte("SELECT ")
 	comment := []byte(" -- types") // prepared statements are identified by their text
 	w.types = w.types[:0]

@@ -126,13 +126,12 @@ BEGIN
     END IF;
 END $$;
 
--- Returns the only row of a cursor, and closes it. It runs as the role of an executor; see target/fetchedarrays.go.
+-- Returns the only row of a cursor. It runs as the role of an executor; see target/fetchedarrays.go.
 CREATE OR REPLACE FUNCTION pgfanout.fetch_arrays(source pg_catalog.refcursor) RETURNS record LANGUAGE plpgsql AS $$
 DECLARE
     arrays record;
 BEGIN
     FETCH source INTO arrays;
-    CLOSE source;
     RETURN arrays;
 END $$;
 
