@@ -89,7 +89,8 @@ func NewUnloggedFailure(name schema.TableName, memberName string) *failure.Error
 }
 
 func (t tableBuilder) mapColumns(rows []columnRow, indexes ...indexRow) error {
-	t.canCopy = true
+	// A binary COPY looks up the receive function of every column, also of those that it does not list.
+	t.canCopy = !slices.ContainsFunc(rows, func(row columnRow) bool { return !row.HasBinaryInput })
 	for _, source := range t.Source.Columns {
 		index := slices.IndexFunc(rows, func(row columnRow) bool { return row.Name == source.Name })
 		if index < 0 {

@@ -134,6 +134,7 @@ type columnRow struct {
 	DomainName            string
 	HasNotValidConstraint bool   // in that domain, or in one below it
 	ArrayOID              pg.OID // of the base type
+	HasBinaryInput        bool   // the base type has a receive function
 
 	columnType        *typeNode // of TypeOID
 	isUTF8            bool      // a character of the column is one of UTF-8 on the connection
@@ -182,8 +183,8 @@ SELECT attnum, attname::text, pg_catalog.format_type(type, modifier), type,
   type < 16384 OR pg_catalog.has_schema_privilege((SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1), typnamespace, 'USAGE'),
   coalesce((SELECT pg_catalog.format('%s.%I', d.typnamespace::regnamespace, d.typname) FROM pg_catalog.pg_type d WHERE d.oid = declared_type AND declared_type <> type
     AND pg_catalog.has_schema_privilege(d.typnamespace, 'USAGE')
-    AND pg_catalog.has_schema_privilege((SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1), d.typnamespace, 'USAGE')), ''), has_not_valid, typarray
-FROM typed, LATERAL (SELECT typarray, typlen, typnamespace, typname, typtype, typcategory, typelem FROM pg_catalog.pg_type WHERE oid = type AND typtype <> 'd' OFFSET 0) t`
+    AND pg_catalog.has_schema_privilege((SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1), d.typnamespace, 'USAGE')), ''), has_not_valid, typarray, typreceive <> 0
+FROM typed, LATERAL (SELECT typarray, typreceive, typlen, typnamespace, typname, typtype, typcategory, typelem FROM pg_catalog.pg_type WHERE oid = type AND typtype <> 'd' OFFSET 0) t`
 
 type indexRow struct {
 	Name                    string
