@@ -64,9 +64,10 @@ func TestIndependentPreparesRunOnFewWorkersIfFlushesAreFast(t *testing.T) {
 	scheduler.SetFastFlush(true)
 	submitVerdicts(scheduler, false)
 	counts := countSteps(scheduler)
-	const expectedCount = MaxBatchCount/minEarlyWorkerCount - 1
-	if prepares := counts[PrepareTransaction]; len(counts[LockGroup]) > 0 || min(prepares[flushWorkerID+1], prepares[flushWorkerID+2]) < expectedCount {
-		t.Fatalf("expected no group, and %d PREPAREs on each of 2 workers, actual %v and %v", expectedCount, counts[LockGroup], prepares)
+	delete(counts[PrepareTransaction], 0) // that of the first batch
+	expected := []WorkerID{flushWorkerID + 1, flushWorkerID + 2, flushWorkerID + 3, flushWorkerID + 4}
+	if actual := slices.Sorted(maps.Keys(counts[PrepareTransaction])); len(counts[LockGroup]) > 0 || !slices.Equal(actual, expected) {
+		t.Fatalf("expected no group, and PREPAREs on the workers %v, actual %v and %v", expected, counts[LockGroup], counts[PrepareTransaction])
 	}
 }
 

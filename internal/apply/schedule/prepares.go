@@ -12,7 +12,7 @@ const (
 	// firstFollowerIndex is an index in workerPool.ahead. The first worker is for large PREPAREs outside a group. The
 	// next two lead alternately, so that a group is locked before its followers wait.
 	firstFollowerIndex = 3
-	// minEarlyWorkerCount is the number of workers among which assignEarlyPrepares rotates small PREPAREs.
+	// minEarlyWorkerCount is the least number of workers among which assignEarlyPrepares rotates.
 	minEarlyWorkerCount = 2
 )
 
@@ -56,7 +56,7 @@ func (s *Scheduler) assignEarlyPrepares(batch *queuedBatch) {
 		if prepare.worker != nil || prepare.dependency.GetSequence() >= min(batch.sequence, prepare.sequence-1) {
 			continue
 		}
-		workerCount := minEarlyWorkerCount + int(prepare.getWriteCost()/flushCost)
+		workerCount := s.getEarlyWorkerCount(prepare)
 		s.workers.requestConnections(s.workers.ahead, workerCount)
 		workers := s.workers.listOpenAhead()
 		if len(workers) == 0 {
@@ -65,6 +65,15 @@ func (s *Scheduler) assignEarlyPrepares(batch *queuedBatch) {
 		s.earlyCount++
 		s.assignPrepare(workers[s.earlyCount%min(workerCount, len(workers))], prepare, false)
 	}
+}
+
+// getEarlyWorkerCount adds workers for a large PREPARE, and if the verdicts follow each other faster than one worker prepares.
+func (s *Scheduler) getEarlyWorkerCount(prepare *queuedPrepare) int {
+	count := minEarlyWorkerCount + int(2*prepare.getWriteCost()/flushCost)
+	if cost(s.policy.averageVerdictDistance/sizePerCost) < 2*flushCost {
+		count += minEarlyWorkerCount
+	}
+	return count
 }
 
 // shouldCollectPrepares reports whether batch should remain unsent until more PREPAREs can join its own. The
