@@ -94,7 +94,6 @@ func loadTriggerProofs(ctx context.Context, conn *pgx.Conn, definitions []*defin
 	proofs := map[pg.OID]*triggerProof{}
 	batch := &pgx.Batch{}
 	for _, d := range definitions {
-		d.triggerProofs = proofs
 		for _, trigger := range d.triggers {
 			if _, isQueued := proofs[trigger.FunctionOID]; !isQueued {
 				proofs[trigger.FunctionOID] = nil
@@ -109,7 +108,16 @@ func loadTriggerProofs(ctx context.Context, conn *pgx.Conn, definitions []*defin
 	if err := conn.QueryRow(ctx, canProveTriggersSQL).Scan(&canProve); err != nil || !canProve {
 		return err
 	}
-	return conn.SendBatch(ctx, batch).Close()
+	err := conn.SendBatch(ctx, batch).Close()
+	for _, d := range definitions {
+		for _, trigger := range d.triggers {
+			if d.triggerProofs == nil {
+				d.triggerProofs = map[pg.OID]*triggerProof{}
+			}
+			d.triggerProofs[trigger.FunctionOID] = proofs[trigger.FunctionOID]
+		}
+	}
+	return err
 }
 
 // queueTriggerProof adds the trigger's function to proofs once the batch has proven it.
