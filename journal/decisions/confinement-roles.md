@@ -100,3 +100,9 @@ With 0.4.0, the author's scenario for `ADD COLUMN` ran the function as `postgres
 ## The owner of a schema
 
 The owner of a schema is no controlling role. [Name guards](name-guards.md) keep it from replacing a table.
+
+## Errors that the applier ignores
+
+No rollback undoes `PREPARE`. `leave_executor` raised an error for a replaced statement, but `probe_rows` and `query_as_owner` ignored that error, and code that raised its own
+error skipped the check. The monitor's connection then kept the owner's statement under one of its names. `TestProbeLeavesNoStatementOfAnOwner` showed the remaining statement in both cases.
+`query_as_owner` now deallocates such statements after any error, and so do the confined queries of `sequences`. The other callers of an executor were not audited for errors that they ignore.

@@ -28,6 +28,13 @@ BEGIN
 EXCEPTION WHEN SQLSTATE 'PF101' THEN
 END $$;
 
+-- Must follow an error of an executor if the connection is used again, because no rollback removes the statements that the owner's code has
+-- prepared under the applier's names. The applier's next use of such a name fails.
+CREATE OR REPLACE FUNCTION pgfanout.deallocate_replaced_statements() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    EXECUTE (SELECT coalesce(string_agg(format('DEALLOCATE %I', name), ';'), '') FROM pg_prepared_statement() WHERE from_sql AND name ~ '^(\d|stmtcache_)');
+END $$;
+
 -- Runs a query of a table that returns one bigint. Planning it can call functions of the owner of the table or of a descendant.
 -- The result is NULL if such an owner is less privileged, and the applier's role can become neither it nor a role that confines it.
 CREATE OR REPLACE FUNCTION pgfanout.query_as_owner(table_oid oid, query text, OUT result bigint) LANGUAGE plpgsql AS $$
@@ -53,18 +60,24 @@ BEGIN
         EXECUTE query INTO result;
         RETURN;
     END IF;
-    executor := pgfanout.provide_executor(coalesce(pgfanout.find_confinement_role(table_oid), owner_oids[1]), false);
-    IF executor.executor_oid IS NOT NULL THEN
-        BEGIN
-            EXECUTE format('SELECT pgfanout.leave_executor(pgfanout.enter_executor(%L, %L, true), %s(%L, true))',
-                executor.executor_oid, executor.executor_version, executor.executor_name, 'SET LOCAL row_security = off; ' || query) INTO result;
-            RETURN;
-        EXCEPTION WHEN insufficient_privilege THEN
-        END;
-    END IF;
-    result := (SELECT pgfanout.query_through_view(reader, query) FROM (SELECT reader FROM unnest(ARRAY[owner_oids[1], pgfanout.find_confinement_role(pg_partition_root(table_oid)),
-            to_regrole('pgfanout_confined')::oid]) reader
-        WHERE pg_has_role(reader, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END) LIMIT 1) readers);
+    BEGIN
+        executor := pgfanout.provide_executor(coalesce(pgfanout.find_confinement_role(table_oid), owner_oids[1]), false);
+        IF executor.executor_oid IS NOT NULL THEN
+            BEGIN
+                EXECUTE format('SELECT pgfanout.leave_executor(pgfanout.enter_executor(%L, %L, true), %s(%L, true))',
+                    executor.executor_oid, executor.executor_version, executor.executor_name, 'SET LOCAL row_security = off; ' || query) INTO result;
+                RETURN;
+            EXCEPTION WHEN insufficient_privilege THEN
+                PERFORM pgfanout.deallocate_replaced_statements();
+            END;
+        END IF;
+        result := (SELECT pgfanout.query_through_view(reader, query) FROM (SELECT reader FROM unnest(ARRAY[owner_oids[1], pgfanout.find_confinement_role(pg_partition_root(table_oid)),
+                to_regrole('pgfanout_confined')::oid]) reader
+            WHERE pg_has_role(reader, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END) LIMIT 1) readers);
+    EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+        PERFORM pgfanout.deallocate_replaced_statements();
+        RAISE;
+    END;
 END $$;
 
 -- Whether a query of a table returns a row. It uses query_as_owner, and keeps no lock.
