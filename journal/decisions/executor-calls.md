@@ -50,9 +50,9 @@ cannot be rewound. `money` passes through a cursor, because its text depends on 
 
 A call without a statement takes about 70 µs with 30 prepared statements: 10 to enter, 6 in the executor, and 40 to leave. Its profile is flat, and `pg_prepared_statement` is the largest part with 13%. No change was found that saves more than a tenth.
 
-## What remains with 5,000 transactions in doubt
+## What remained with 5,000 transactions in doubt
 
-From the same profile, with nothing built yet:
+From the same profile. [Transactions in doubt](transactions-in-doubt.md) has what became of the first two items.
 
 - The docks' `MERGE` takes 45 to 60 µs for each row, and is serial. `currtid2` takes a new snapshot, with 5,000 XIDs, for each row.
 - Autovacuum spends its time in `TransactionIdIsInProgress`. That function caches one XID, so the rows that a batch inserts should be cheap; the replaced versions are not.

@@ -1,0 +1,111 @@
+# The rate with 5,000 transactions in doubt
+
+## Problem
+
+With 5,000 transactions prepared on the subscriber, release 0.4.0 (10f5c061) applied freight at about 43,000 txn/s on 8 cores, against a peak of 40,000, and at under 20,000 while autovacuum ran.
+The target was twice that rate, no 4 s below 75% of the mean, and 120,000 txn/s on 16 cores.
+
+## Method
+
+`testbed bench in-doubt` takes minutes to write its backlog. For tuning, the relay's and the subscriber's directories were kept, and restored in tmpfs before each run, with 200 µs added to each flush (290 µs in all).
+A preloaded library timed each statement, and a script attributed the time between two commits or verdicts to the statements of the backend that ended the interval.
+
+Unless noted, the figures are from 8 cores of a **busy machine**, where one binary varied between 52,000 and 73,000 txn/s. Ratios marked ± are means with their standard error, from a temporary build that changed its variant
+every 0.25 to 0.5 s of one run. "Quiet" figures are from one run of 4 million commits on an otherwise idle 32-core AMD EPYC VM with a real disk, with the tracing library, and before the hint bits of inserted rows.
+
+## Changes
+
+| Change | Why | Its own gain |
+|---|---|---|
+| **1. The records store the keys of prepared transactions.** | The verdict of a transaction from an earlier session had unknown keys, so every later change and PREPARE waited for it. Every 24th verdict drained the pipeline. | 26,000 to 32,000 txn/s before, 43,000 to 57,000 after, in separate runs |
+| **2. A MERGE reports where it has found its rows**, and the applier passes a hot row's TID to its next lookup. | Each backend had kept its own hints in custom settings, which cost a hash, a clock and a `set_config` for each row, and were ten versions old. | The docks' MERGE fell from 39 to 25 µs for each row, beside 5 µs for an INSERT. |
+| **3. A connection reads the replaced versions and their successors**, which sets their hint bits. | Autovacuum called `TransactionIdIsInProgress` for each version, which scans 5,000 entries under `ProcArrayLock`. | Quiet: the slowdown by autovacuum lasted 10 s and reached 55% to 60% of the rate; in 10f5c061 it lasted 37 s and reached 32%. It costs 0.3 cores. |
+| **4. It also reads the blocks by which a table has grown.** | The function caches one XID, but a block has the rows of two or three batches. | A manual `VACUUM` of all tables after 1.5 million commits took 1.2 s instead of 2.1. Most remaining calls are those for the rows of the prepared transactions. It costs 0.1 cores. |
+| **5. A growing table gets its share of inserts as its fillfactor.** | 72% of the updates of orders left their page. | 94% are HOT. The orders' MERGE fell from 4.3 to 3.0 times the cost of an INSERT. The table and its index took 4% more space. |
+| **6. PREPAREs run on two to four workers instead of in groups**, if a flush is fast. | A group woke 18 backends, each with cold caches, which needed 1.6 ms of CPU time for each PREPARE and contended with the verdict for two locks. | 1.08 ±0.04 and 1.12 ±0.04; quiet 1.13 ±0.05 |
+| **7. A connection deallocates unused statements.** | `leave_executor` copies the text of every prepared statement, and a backend had 120 with 70 kB. | The check fell from 2.1% to 1.8% of the samples, at a higher rate; not timed alone. |
+
+An earlier prototype on 10f5c061 had designs like 2 to 6, and reached 1.7x. Its figures for each were not repeated. It discarded verdicts in one session, so it never met the cause of change 1.
+
+### Keys
+
+A key is now an xxHash without a seed, and a record has up to 256 for each transaction. The locks of a prepared transaction keep its tables' definitions from changing, except by `DROP INDEX CONCURRENTLY`. A key that no longer matches is a missed dependency,
+which costs a lock wait or a replay. Asking the relay for the old PREPAREs again was not built, because it would read the change log from the oldest one at each restart. Transactions that 0.4.0 has prepared, and large ones, still have unknown keys.
+
+### TIDs
+
+| Option | Result |
+|---|---|
+| `RETURNING old.ctid, new.ctid` into an unlogged table, as in the prototype | It needs PostgreSQL 18, or a second form of every statement, and a table that grows while pruning is blocked. Writing and reading that table would lie between two commits. |
+| Each writer reads its own TIDs in its next batch | Not built. Its asynchronous commit is often not yet flushed, and the server then sets no hint bit. |
+| **A materialized CTE finds the TIDs, and appends them to one custom setting. A statement after the commit returns it.** | Taken. It is the same for PostgreSQL 15 to 18, for all kinds of change, and inside an executor. The applier keeps 131,072 TIDs (1.5 MiB), and queues at most 262,144 for hint bits. |
+
+A reported TID is not exact: it precedes the batches in flight, about 30, so `currtid2` follows up to that many versions. Most rows have one or two. `currtid2` needs no executor, because it plans no query, and so the connection for hint bits uses it too.
+
+To imitate overlapping generations of PREPAREs, a `VACUUM` freed about 13,000 early blocks of the docks during a run, so that new versions went below the old ones. The rate stayed at 62,000 to 75,000 txn/s. No paced run was made.
+
+### Groups
+
+| Workload, with nothing in doubt | Two workers / groups | Four workers / groups |
+|---|---|---|
+| Freight, 1% two-phase | 1.11 ±0.03 | 1.05 ±0.03 |
+| ... with 450 µs added to each flush instead of 200 | 1.01 ±0.03 | 1.01 ±0.04 |
+| ... with 1 ms | 0.78 ±0.02 | 0.82 ±0.02 |
+| Freight, 5% | 1.14 ±0.03 | 1.14 ±0.03 |
+| Freight, 30% | 0.90 ±0.02 | 1.03 ±0.03 |
+| `ledger_two_phase_33` | 0.95 ±0.04 | 0.99 ±0.04 |
+| `hot_rows_two_phase_10` | 1.12 ±0.02 | 1.07 ±0.04 |
+| `tpcc_two_phase_10` | 1.12 ±0.05 | 1.21 ±0.05 |
+| `partitions_365_two_phase_10` | 1.22 ±0.08 | 1.07 ±0.06 |
+
+Both designs therefore remain. The monitor times its own flush during a backlog, and small batches or large PREPAREs get further workers.
+
+## What failed
+
+| Variant | Ratio |
+|---|---|
+| Groups of 4; of 8 | 0.97 ±0.02; 0.98 ±0.03 |
+| A PREPARE waits for a commit, so that its flush follows that of a verdict | 0.95 ±0.03 |
+| A batch polls for the previous commit instead of sleeping | 0.91 ±0.03, 0.94 ±0.02; quiet 0.91 ±0.07 |
+| A further statement writes all rows but those that depend on the previous batch | 1.01 ±0.02; quiet 0.86 ±0.05 |
+| ... and polls | 0.97 ±0.02; quiet 0.97 ±0.03 |
+| No polling for a verdict; no flush worker | 1.01 ±0.03; 1.00 ±0.04 |
+| 7 workers for batches instead of 10; 15 | 1.03 ±0.03; 0.95 ±0.02 |
+| Half as many batches in flight, which shortens the update chains; half as many more | 0.93 ±0.02; 1.01 ±0.02 |
+
+These were rejected by reading:
+
+- **Waits inside the executor** would give each batch one call. The monitor could no longer tell a waiting backend from a working one by its query.
+- **A guard in place of the check in `enter_executor`** would save 50 µs for each call, but widen the interval in which an altered executor goes unnoticed.
+- **A commit as soon as the verdict's marker is visible** would save about 100 µs. The GID and its slot are not yet free then, which later PREPAREs assume.
+
+## What limits the rate, and 16 cores
+
+The quiet run had 79,000 txn/s on 8 cores and 72,000 on 16, and kept only 5.2 of the 8 cores busy. The limit is the serial chain from one verdict to the next, which has two branches:
+
+| After a batch commits, on the busy machine | Median, µs |
+|---|---|
+| The flush worker sees the commit, and runs `COMMIT PREPARED`: 290 µs of flush, and 240 µs that include scans of the 5,000 transactions | 560 to 600 |
+| Meanwhile the next batch's backend wakes up | 160 |
+| ... enters the executor, and starts its MERGE | 220 |
+| ... updates about 6 docks that the previous batches have written | 230 |
+| ... leaves the executor, and evaluates the guards | 200 |
+| ... checks the verdict, and commits | 100 |
+
+The first branch alone permits about 170,000 txn/s, and the second 110,000. The mean cycle is a quarter above its median, because of large batches, PREPAREs that depend on the previous batch, and the unique check
+of a hot row that leaves its page, which visits all its versions for over a millisecond. A backend that has slept also needs twice as long for the same call as one that has just run, so further idle cores do not help.
+
+Two unsafe variants give upper bounds. Without any check around the executor the rate was 1.04 ±0.02, and before changes 2 and 7, without any update of the docks, 1.26 ±0.05. **120,000 txn/s is therefore out of reach of both.**
+
+## Wrong guesses
+
+- Autovacuum was expected to be the largest cost. The unknown keys cost more, and only a trace of the waits showed them.
+- Inserted rows were expected to need no hint bits, because of the cached XID.
+- The first test of the hint bits passed without the connection that sets them: the monitor's check of the table's file had read the block.
+
+## Tests
+
+The simulation switches between groups and single PREPAREs, and its keys survive restarts. The differential test of the planner uses reported TIDs, which its rejected batches leave stale.
+A fault campaign of 63 faults had no violation with a build whose thresholds made changes 2, 3 and 5 to 7 always active. Removing the check of the key or of the table's end from a hinted lookup fails `TestHotRowsAreFoundByTID`.
+
+While the 5,000 were being released for a `LOCK TABLE`, its backend crashed in PostgreSQL 18.6. By reading, the deadlock detector sizes `visitedProcs` for `MaxBackends`, but also visits prepared transactions. The manual has the precaution.
