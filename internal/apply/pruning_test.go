@@ -136,7 +136,7 @@ func TestHintBitsAreSetBesideManyPreparedTransactions(t *testing.T) {
 	t.Parallel()
 	const table = "CREATE TABLE dock (id int PRIMARY KEY, count int) WITH (fillfactor = 30, autovacuum_enabled = false); CREATE TABLE held (id int PRIMARY KEY);"
 	top := topology.StartForTest(t, topology.Options{
-		Schema: table, PublisherSQL: "INSERT INTO dock SELECT g, 0 FROM generate_series(1, 300) g; CREATE PUBLICATION everything FOR ALL TABLES",
+		Schema: table, PublisherSQL: "INSERT INTO dock SELECT g, 0 FROM generate_series(1, 2000) g; CREATE PUBLICATION everything FOR ALL TABLES",
 		Subscriptions:     []topology.Subscription{{Name: "copy", Publications: []string{"everything"}, Schema: table + dockOwnerSQL + "; CREATE EXTENSION pageinspect"}},
 		SubscriberOptions: pgserver.Options{Settings: map[string]string{"max_prepared_transactions": strconv.Itoa(hint.MinPreparedCount + 10)}},
 	})
@@ -149,15 +149,15 @@ func TestHintBitsAreSetBesideManyPreparedTransactions(t *testing.T) {
 	pgserver.MustExec(t, conn, consumeXIDsSQL)
 	waitForStatement(t, top, "INSERT INTO held SELECT count(*) FROM held; UPDATE held SET id = id WHERE id = 0", "currtid2")
 
-	top.Publisher.MustExec(t, "UPDATE dock SET count = 1 WHERE id BETWEEN 201 AND 220; DELETE FROM dock WHERE id > 290")
-	// Any query of the rows would also set the bits, and the applier's check of the table's file reads the first page.
-	waitUntilTrue(t, top, "", `SELECT count(*) FILTER (WHERE 'HEAP_XMAX_COMMITTED' = ANY (raw_flags)) = 30
-		AND count(*) FILTER (WHERE raw_flags @> '{HEAP_UPDATED, HEAP_XMIN_COMMITTED}') = 20
-		FROM generate_series(1, pg_relation_size('dock') / 8192 - 1) block, heap_page_items(get_raw_page('dock', block)), heap_tuple_infomask_flags(t_infomask, t_infomask2)`)
-
-	waitUntilTrue(t, top, "INSERT INTO dock SELECT max_id + g, 0 FROM (SELECT max(id) FROM dock) m (max_id), generate_series(1, 1500) g",
-		`SELECT count(*) > 1000 FROM generate_series(8, pg_relation_size('dock') / 8192 - 9) block, heap_page_items(get_raw_page('dock', block)),
-		heap_tuple_infomask_flags(t_infomask, t_infomask2) WHERE 'HEAP_XMIN_COMMITTED' = ANY (raw_flags)`)
+	// Any query of the rows would also set the bits, and the applier's check of the table's file reads the first block. The changes
+	// repeat, because an unflushed commit among 32 consecutive XIDs prevents the bits of all of them.
+	const versionsSQL = ` FROM generate_series(1, pg_relation_size('dock') / 8192 - 1) block, heap_page_items(get_raw_page('dock', block)),
+		heap_tuple_infomask_flags(t_infomask, t_infomask2)`
+	waitUntilTrue(t, top, "UPDATE dock SET count = 1 WHERE id = (SELECT max(id) FROM dock WHERE count = 0 AND id > 100)",
+		"SELECT bool_or('HEAP_XMAX_COMMITTED' = ANY (raw_flags)) AND bool_or(raw_flags @> '{HEAP_UPDATED, HEAP_XMIN_COMMITTED}')"+versionsSQL)
+	blockCount := subscriber.MustQueryText(t, "SELECT (pg_relation_size('dock') / 8192)::text")
+	waitUntilTrue(t, top, "INSERT INTO dock SELECT max_id + g, 0 FROM (SELECT max(id) FROM dock) m (max_id), generate_series(1, 200) g",
+		"SELECT count(*) > 1000"+versionsSQL+" WHERE block >= "+blockCount+" AND 'HEAP_XMIN_COMMITTED' = ANY (raw_flags)")
 	top.RequireConverged(t)
 }
 
