@@ -20,9 +20,11 @@ All figures are medians of three alternating runs on 8 cores, in the production 
   Hint bits, exact TIDs and the limit on 16 cores are not started. [Executor calls](decisions/executor-calls.md) has a profile and further ideas.
 - Before statements shared an executor call, freight's catch-up had fallen from 109,000 txn/s at 10f5c061 to 89,000, and the median lag at light load had risen from 1.37 to 2.30 ms.
   That change alone gained 20% (73,974 to 88,540 txn/s, with overlapping ranges) and lowered the lag from 2.38 to 1.47 ms, in another run. The present code has not been compared with 10f5c061, and the README and `docs/performance.md` predate the change.
-- The relay reads `jsonb` at 1.8 times the publisher's rate and `COPY` at 0.76 times, against a target of 2. The decoder's goroutine limits `COPY`.
-- Not started: subscriber triggers on an owner's table, unique and exclusion constraints, the start of a catch-up, thousands of tables, cold data, and small commits behind a large transaction.
-  `cold-data` and `behind-*` have run only at a small scale.
+- The relay reads `COPY` at 1.7 times the publisher's rate, against a target of 2. That is two thirds of its [CPU roofline](decisions/parallel-conversion.md#runs-of-rows-and-a-faster-codec).
+- Small commits wait 7.5 s behind an `UPDATE` of 2 GB, against a target of 2 s. [No statement that was tried](decisions/large-transactions.md#an-update) lets one backend reach that target.
+  A large transaction with DDL, a trigger or many small subtransactions has no preview, and a publisher's `COPY` has not been measured as the large transaction.
+- Not started: subscriber triggers on an owner's table, unique and exclusion constraints, the start of a catch-up, thousands of tables, and cold data.
+  `cold-data` has run only at a small scale.
 - The relay still polls the standbys every 2 ms. Bursts showed no gain on a busy machine, and were reverted.
 - `default.pgo` predates parallel conversion and executor calls.
 
@@ -82,9 +84,8 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - No mutation of the applier's time offsets made the case `check` of `TestTimeDefaultEqualsNowInTriggersAndChecks` fail.
 - The fixes that the independent tests produced have not been tested independently in turn.
 - The history checker has not been run independently against the promises since these changes.
-- No independent test has covered the name guards, the reuse of TOAST OIDs, `repair --key`, parallel conversion in the relay, executor calls of several statements, or the routing to many subscriptions.
+- No independent test has covered the name guards, the reuse of TOAST OIDs, `repair --key`, the omitted blocks and columns of previews, the relay's runs of rows, executor calls of several statements, or the routing to many subscriptions.
   The pgoutput server had 9 minutes, all before its messages, origins and SQL functions; pending keys and the wait for standbys about 20 each.
-- Disabling the condition on deferred rows in the decoder's `release.go` fails none of its new tests.
 - Changed expectations that nobody has checked: segments that are filled instead of switched, and `trusted_archive_lsn`, in the archive tests.
 - The fault campaign has no fault for the write fence, the publisher's epoch, changed files or column identities. Its `outlast-retained-wal` fault has not run since the last change of the archive's checks.
 - `make demo`, `make test` and `scripts/install-clients` have not been run without root since the clients were added.

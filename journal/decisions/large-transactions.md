@@ -24,7 +24,7 @@ COPY, so no statement could make it much faster.
 | A separate preview, written in a transaction that only the entry can commit | Chosen for 3. |
 
 The preview has no stored state and needs no guarantee. The entry still carries all rows, and the applier omits its first ones only
-if their count and hash equal those that it wrote, with the same table definitions. The costs: the rows cross the network twice,
+if their count and hash equal those that it wrote, with the same table definitions. The costs: the rows crossed the network twice until [the relay omitted them](#omitting-the-written-blocks),
 and the open transaction prevents pruning on the subscriber for as long as rows arrive, and 30 s more.
 
 At first the rows before the 8 MiB threshold stayed in the entry. The preview then was no prefix, so they are now moved too.
@@ -49,14 +49,73 @@ runs on a loaded machine, with all files in memory.
 | Row files and previews | 768 MiB | 1.41 | 0.075 | 4.79 |
 | Row files and previews | 4,400 MiB | 10.3 | 0.21 | 17.0 |
 
-Row files thus account for the gain of the unrelated subscriber, and previews for that of the other. The remaining wait includes the
-second transfer of the rows. The relay could omit them, but then the applier would have to trust the preview.
+Row files thus account for the gain of the unrelated subscriber, and previews for that of the other. The remaining wait included the
+second transfer of the rows.
 
 Decoding now asks for each row whether its table is published, which is 1.7% of a profile of `BenchmarkFreight`. Timing did not
 resolve the difference. In thousands of transactions a second, 59b1c9e against the new code: 966, 932, 954 against 784, 949, 793 on
 one machine, and 729, 448, 953 against 745, 828, 520 on another.
 
+## Concurrent, prepared and updating transactions
+
+At 10f5c061, small commits waited 13 s behind an UPDATE of 2 GB, 20 s behind a PREPARE and 9 s behind two concurrent INSERTs. Once every statement of an
+ordinary owner's table ran in an executor with literals, 500 MB sufficed for 8 to 18 s (one run each, on a busy machine).
+
+The wait is the time that the subscriber's one backend needs, minus the time that the publisher has needed, plus whatever follows the commit. So every large transaction
+needs a preview, nothing may be repeated at its commit, and the backend must be as fast as the publisher's.
+
+| Change | Reason, and its own gain |
+|---|---|
+| Up to 8 previews at once | The second transaction was written only after its commit. A wait for the extension of a relation rolled a preview back, and no longer does. |
+| A preview continues into a PREPARE | The rows were written twice. Every preview is now planned as a prepared transaction, which is also correct for a commit. |
+| The relay omits the written blocks | Decompressing, sending and hashing the rows again was nearly all of the 2.4 s behind a single INSERT. Not measured apart. |
+| A preview is read twice instead of buffered | It starts only above 16 MiB, since a batch cannot continue it. Eight buffers would take 128 MiB. With 8 previews the applier's RSS peaked at 188 MiB. |
+| Binary arrays instead of literals in the executor | An UPDATE of 300 MB: a wait of 3.7 s instead of 9.9 s (single runs, on a busy machine). |
+| The backend keeps its heap | An INSERT of 400 MB: 136,000 page faults instead of 431,000, and 2.6 to 2.9 s of CPU instead of 4.5 (two runs each, on a busy machine). The publisher's backend took 2.7 to 3.6 s. |
+| Only changed columns are assigned | See [an UPDATE](#an-update). |
+
+With the first five changes, single runs on 8 idle cores gave 4.2 s behind the INSERT, 2.4 s behind two, 2.7 s behind the PREPARE and 22 s behind the UPDATE.
+With all, the medians of three are 0.26, 0.19, 0.47 and 7.5 s; `docs/performance.md` has the ranges.
+
+Parts of 512 KiB instead of 2 MiB did not avoid the page faults (472,000), and gained nothing once the heap was kept. glibc trims above twice the largest freed block, and
+a statement has about six copies of its arrays, whatever their size.
+
+### Omitting the written blocks
+
+| Option | Result |
+|---|---|
+| The relay omits what its preview has sent | Not built. An applier can stop before the end of the preview, and would then restart. |
+| The relay hashes the filtered rows instead of sending them | Not built. Decompressing and filtering 2 GB still takes about a second. |
+| **The applier reports its written blocks when it reaches the entry** | Chosen. If the request fails or is late, the stream has all rows, as before. |
+
+The relay proves only that one block would have the same output: it is in the preview's file, and the filter has the same stateless rules for its tables. The applier
+keeps its digest at the end of each block, and so checks the order, the gaps and every row that it receives. It asks again for the block with the first row of each table, so the entry
+loads and compares every model. A test changes `publish` while the transaction is open, and has wrong rows without the comparison of the rules.
+
+### An UPDATE
+
+SQL only, 200,000 rows of 520 bytes, medians of three on a busy machine. The table has the backend's CPU time.
+
+| Statement | µs a row | Relative to the publisher |
+|---|---|---|
+| The publisher's `UPDATE parcel SET amount = 1` | 5.6 | 1 |
+| MERGE of all columns by key | 9.3 | 1.66 |
+| ... as a merge join over the range of keys | 8.5 | 1.52 |
+| ... by known TIDs | 8.9 | 1.59 |
+| **MERGE of the changed column by key** | 7.2 | 1.28 |
+| ... by known TIDs | 7.1 | 1.26 |
+| One value for all rows, with `id = ANY`, a range of keys, or `ctid = ANY` | 6.1 to 6.5 | 1.09 to 1.16 |
+
+A wait of 2 s behind 22 s needs 1.09. Only the last row comes near, and it applies only if all rows get the same value. The chosen statement is at 85% of that rate, and the
+measured wait (1.34) agrees with it. Several backends remain impossible: no two XIDs become visible together, and a parallel worker cannot write.
+
+WAL does not tell which columns an UPDATE has changed, so a second connection compares each part with the committed rows, one part ahead of the writer. It also reads the pages
+for the writer. It costs about 3.5 µs of CPU for each row, and stops for a table once every column has changed.
+
+That connection cannot see the transaction's own changes, and a column can return to its committed value. A filter of the written keys would need memory for each row. Instead, a column
+is omitted only while every statement has kept it, and a DELETE, a changed key or a missing row ends the omission for the table. The test fails without each of the rules that were disabled in turn (the intersection, the DELETE and the missing row).
+A local edit that commits between the comparison and the write survives in an omitted column, as if it had waited for the transaction.
+
 ## Not done
 
-Rows in subtransactions of less than 4 KiB, and rows above 1 MiB, stay in the entry and cost what they did. A prepared transaction
-is written again, because its statements must lock fewer partitions. An applier follows one preview at a time.
+Rows in subtransactions of less than 4 KiB, and rows above 1 MiB, stay in the entry and cost what they did. A large UPDATE without a preview, as in a backlog, assigns all columns.

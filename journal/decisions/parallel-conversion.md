@@ -61,9 +61,45 @@ Each change's own gain, as the median seconds of three runs at scale 0.25:
 
 - zstd has half of the CPU time of all loads but jsonb. S2 would meet the target for jsonb, but would shorten the backlog that a disk holds by up to four times.
 - The third row gains far less than the profiles suggested. It was kept because COPY and pglz were faster in each of the three pairs of runs, by 2% to 13% and 3% to 16%. Its two commits were not measured apart.
-- **COPY misses the target of 2x.** S2 removes 45% of its CPU time and none of its elapsed time, so the limit is the decoder's goroutine, at 340 ns for a row of 110 bytes.
-  That goroutine still parses each row's header, buffers the first 8 MiB of a transaction, spills and reads them, and buffers them again as blocks. Handing over whole runs of rows is the next step.
+- **COPY missed the target of 2x.** S2 removes 45% of its CPU time and none of its elapsed time, so the limit is the decoder's goroutine, at 340 ns for a row of 110 bytes.
+  That goroutine still parses each row's header, buffers the first 8 MiB of a transaction, spills and reads them, and buffers them again as blocks.
   Even at the CPU roofline COPY would reach only 1.4x with zstd.
+
+## Runs of rows, and a faster codec
+
+Two times the publisher's rate leaves 8.4 core-seconds for that COPY, so both the codec and the decoder's goroutine had to change.
+
+Sampled blocks on one core of a busy machine, as the compressed size and the nanoseconds for each byte:
+
+| Codec | COPY | Numerics | jsonb | pglz | Freight |
+|---|---|---|---|---|---|
+| zstd, fastest level | 44%; 6.6 | 8.1%; 3.3 | 7.9%; 1.9 | 32%; 5.3 | 17.5%; 5.0 |
+| S2 | 75%; 0.9 | 32%; 0.4 | 17%; 0.5 | 44%; 2.7 | 34%; 0.7 |
+| Huffman code alone | 66%; 1.3 | 37%; 2.2 | 61%; 1.4 | 51%; 1.4 | 59%; 1.5 |
+| **S2, then a Huffman code** | 51%; 1.7 | 15%; 0.9 | 11%; 0.8 | 39%; 3.3 | 23%; 1.3 |
+
+Row files and the blocks inside a long entry use the last codec. Blocks of whole entries keep zstd, because they decide how long a backlog a disk holds. A choice by the relay's load was
+rejected, since every catch-up would then enlarge the log. A smaller zstd window gained nothing, and the library's converter from Snappy to zstd is deprecated.
+
+`ingest-copy --scale 0.25` on a busy machine, whose elapsed times were useless:
+
+| Cumulative changes | The relay's CPU time, s | The decoder's goroutine in one profile, s |
+|---|---|---|
+| Before (one run) | 7.4 | 1.49 |
+| The faster codec | 5.5 (4.8 to 6.3) | |
+| The rows of a multi-insert are buffered, moved and released as one run | 5.3 (4.7 to 5.3) | 1.30, of which 0.63 in system calls |
+| A buffer may have a sixth of the budget. An eighth equaled the 8 MiB at which a transaction becomes large, so each spilled first. | 4.3 (3.6 to 5.0) | |
+| The goroutine that compresses a block also writes it | 4.8 (3.8 to 5.0) | 0.59 |
+| Not kept: 32 batches instead of 16 | no difference | |
+
+On idle cores, the medians of three are now 1.7x for COPY, 2.6x for numerics, 2.1x for jsonb and 2.7x for pglz, and the logs are 1.15, 1.75, 1.36 and 1.19 times as large as with zstd.
+COPY takes 1.44 s and 7.5 s of CPU, which is 65% of the roofline without the walsender. Its decoder's goroutine still copies the first 8 MiB of a transaction three times.
+A lower threshold would avoid that, but would give a log of 500 GB up to 500,000 row files.
+
+## Independent check
+
+Three sessions ran COPYs of up to 120,000 rows with TOAST values, `jsonb`, enums and arrays, with savepoints, added columns, TRUNCATE, large UPDATEs, PREPAREs and an unpublished table.
+One or both relays were killed 35 times in three runs and 12 GB of WAL. Both subscribers, one with a row filter and a column list, equaled their slices without a copy.
 
 ## Mistakes
 
