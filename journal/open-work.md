@@ -21,7 +21,7 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - Before statements shared an executor call, freight's catch-up had fallen from 109,000 txn/s at 10f5c061 to 89,000, and the median lag at light load had risen from 1.37 to 2.30 ms.
   That change alone gained 20% (73,974 to 88,540 txn/s, with overlapping ranges) and lowered the lag from 2.38 to 1.47 ms, in another run. The present code has not been compared with 10f5c061, and the README and `docs/performance.md` predate the change.
 - The relay reads `COPY` at 1.7 times the publisher's rate, against a target of 2. That is two thirds of its [CPU roofline](decisions/parallel-conversion.md#runs-of-rows-and-a-faster-codec).
-- Small commits wait 7.5 s behind an `UPDATE` of 2 GB, against a target of 2 s. [No statement that was tried](decisions/large-transactions.md#an-update) lets one backend reach that target.
+- Small commits wait 7.5 s behind an `UPDATE` of 2 GB, against a target of 2 s. Of [the statements that were tried](decisions/large-transactions.md#an-update), only one for a constant value comes near, and it is not built.
   A large transaction with DDL, a trigger or many small subtransactions has no preview, and a publisher's `COPY` has not been measured as the large transaction.
 - Not started: subscriber triggers on an owner's table, unique and exclusion constraints, the start of a catch-up, thousands of tables, and cold data.
   `cold-data` has run only at a small scale.

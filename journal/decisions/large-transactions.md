@@ -68,7 +68,7 @@ needs a preview, nothing may be repeated at its commit, and the backend must be 
 |---|---|
 | Up to 8 previews at once | The second transaction was written only after its commit. A wait for the extension of a relation rolled a preview back, and no longer does. |
 | A preview continues into a PREPARE | The rows were written twice. Every preview is now planned as a prepared transaction, which is also correct for a commit. |
-| The relay omits the written blocks | Decompressing, sending and hashing the rows again was nearly all of the 2.4 s behind a single INSERT. Not measured apart. |
+| The relay omits the written blocks | All rows were decompressed, sent and hashed again after the commit. Not measured apart. |
 | A preview is read twice instead of buffered | It starts only above 16 MiB, since a batch cannot continue it. Eight buffers would take 128 MiB. With 8 previews the applier's RSS peaked at 188 MiB. |
 | Binary arrays instead of literals in the executor | An UPDATE of 300 MB: a wait of 3.7 s instead of 9.9 s (single runs, on a busy machine). |
 | The backend keeps its heap | An INSERT of 400 MB: 136,000 page faults instead of 431,000, and 2.6 to 2.9 s of CPU instead of 4.5 (two runs each, on a busy machine). The publisher's backend took 2.7 to 3.6 s. |
@@ -94,20 +94,20 @@ loads and compares every model. A test changes `publish` while the transaction i
 
 ### An UPDATE
 
-SQL only, 200,000 rows of 520 bytes, medians of three on a busy machine. The table has the backend's CPU time.
+SQL only, 200,000 rows of 520 bytes. The table has the backend's lowest CPU time in three runs on a busy machine; the highest was up to 24% more.
 
 | Statement | µs a row | Relative to the publisher |
 |---|---|---|
-| The publisher's `UPDATE parcel SET amount = 1` | 5.6 | 1 |
-| MERGE of all columns by key | 9.3 | 1.66 |
-| ... as a merge join over the range of keys | 8.5 | 1.52 |
-| ... by known TIDs | 8.9 | 1.59 |
-| **MERGE of the changed column by key** | 7.2 | 1.28 |
-| ... by known TIDs | 7.1 | 1.26 |
-| One value for all rows, with `id = ANY`, a range of keys, or `ctid = ANY` | 6.1 to 6.5 | 1.09 to 1.16 |
+| The publisher's `UPDATE parcel SET amount = 1` | 5.15 | 1 |
+| MERGE of all columns by key | 8.75 | 1.70 |
+| ... as a merge join over the range of keys | 7.85 | 1.52 |
+| ... by known TIDs | 8.75 | 1.70 |
+| **MERGE of the changed column by key** | 6.6 | 1.28 |
+| ... by known TIDs | 6.65 | 1.29 |
+| One value for all rows, with `id = ANY`, a range of keys, or `ctid = ANY` | 5.8 to 6.2 | 1.13 to 1.20 |
 
-A wait of 2 s behind 22 s needs 1.09. Only the last row comes near, and it applies only if all rows get the same value. The chosen statement is at 85% of that rate, and the
-measured wait (1.34) agrees with it. Several backends remain impossible: no two XIDs become visible together, and a parallel worker cannot write.
+A wait of 2 s behind 22 s needs 1.09. Only the last row comes within the noise of that, and it applies only if all rows get the same value, so it was not built. The chosen statement has 88% of
+its rate, and the wait on idle cores (1.34) agrees with the table. Several backends remain impossible: no two XIDs become visible together, and a parallel worker cannot write.
 
 WAL does not tell which columns an UPDATE has changed, so a second connection compares each part with the committed rows, one part ahead of the writer. It also reads the pages
 for the writer. It costs about 3.5 µs of CPU for each row, and stops for a table once every column has changed.

@@ -99,7 +99,7 @@ A lower threshold would avoid that, but would give a log of 500 GB up to 500,000
 ## Independent check
 
 Three sessions ran COPYs of up to 120,000 rows with TOAST values, `jsonb`, enums and arrays, with savepoints, added columns, TRUNCATE, large UPDATEs, PREPAREs and an unpublished table.
-One or both relays were killed 35 times in three runs and 12 GB of WAL. Both subscribers, one with a row filter and a column list, equaled their slices without a copy.
+One or both relays were killed 35 times in three runs and 13 GB of WAL. Both subscribers, one with a row filter and a column list, equaled their slices without a copy.
 
 ## Mistakes
 
