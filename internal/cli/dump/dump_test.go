@@ -40,7 +40,7 @@ func createStoppedRelay(t *testing.T) *config.Config {
 		New:   entry.AppendUnchanged(entry.AppendNull(entry.AppendValue(nil, []byte("\xe9")))),
 	}
 	for _, lsn := range []pg.LSN{0x10, 0x20, 0x30} {
-		messages := entry.AppendTable(entry.AppendBegin(nil, &entry.Header{Kind: entry.Commit, Timeline: 1, LSN: lsn, EndLSN: lsn + 8}), table)
+		messages := entry.AppendTable(entry.AppendBegin(nil, &entry.Header{Kind: entry.Commit, Timeline: 1, XID: pg.XID(lsn), LSN: lsn, EndLSN: lsn + 8}), table)
 		topology.RequireNoError(t, log.Append(entry.AppendEnd(entrytest.AppendRow(messages, entry.MessageUpdate, row))))
 	}
 	topology.RequireNoError(t, errors.Join(log.Sync(), log.Close()))
