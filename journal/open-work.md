@@ -8,6 +8,7 @@
 |---|---|
 | Before PostgreSQL 15.20, 16.16, 17.12 and 18.7, the owner of a schema renames it just as a `TRUNCATE`, DDL, a copy or `repair` starts, and the applier's role is no superuser | A known issue without a script. PostgreSQL offers that role no lock; see [name guards](decisions/name-guards.md#what-remains), which also lists three narrower races, by reading. |
 | A first or added-table copy is visible for 0.1 to 0.7 s without the GID of a transaction in doubt that updates copied rows or fires triggers | A documented limit, with [a proof](bugs/gid-absent-after-copy.md) that the copy must precede that PREPARE. |
+| Code of an owner replaces a prepared statement and then fails, in an executor call whose error the applier or a command ignores | Fixed for `query_as_owner` and the sequences. The other callers [were not audited](decisions/confinement-roles.md#errors-that-the-applier-ignores). |
 | With `track_commit_timestamp = off`, an archive mixes in a clone's segments, and both changes of server fall on the end of a full segment at equal LSNs | Undetectable; `check` warns of the setting. See [the WAL archive](decisions/wal-archive.md). |
 | While an unlogged or foreign partition has rows of the slice, the state and its metric stay `streaming`, and `wait --lsn` succeeds | `wait`, `status` and `verify` exit with 7. |
 | A pgoutput client that starts at `0/0` gets no warning if its relay dies during an asynchronous failover | See [the pgoutput server](decisions/pgoutput-server.md). |
@@ -16,8 +17,8 @@
 
 All figures are medians of three alternating runs on 8 cores, in the production setup, unless noted.
 
-- **The rate with 5,000 transactions in doubt is not improved, and has no figure from `testbed bench in-doubt`.** A run takes about 6 minutes, and three runs reached a timeout of 260 s.
-  Hint bits, exact TIDs and the limit on 16 cores are not started. [Executor calls](decisions/executor-calls.md) has a profile and further ideas.
+- **With 5,000 transactions in doubt, 16 cores are no faster than 8**, against a target of 120,000 txn/s. [Transactions in doubt](decisions/transactions-in-doubt.md) has the serial chain that limits the rate, and three unbuilt ideas.
+  No paced run with overlapping generations has used the new hints. While only prepared transactions have written an empty table, each still spends 1 to 2 ms in `record_written_leaves`.
 - Before statements shared an executor call, freight's catch-up had fallen from 109,000 txn/s at 10f5c061 to 89,000, and the median lag at light load had risen from 1.37 to 2.30 ms.
   That change alone gained 20% (73,974 to 88,540 txn/s, with overlapping ranges) and lowered the lag from 2.38 to 1.47 ms, in another run. The present code has not been compared with 10f5c061, and the README and `docs/performance.md` predate the change.
 - The relay reads `COPY` at 1.7 times the publisher's rate, against a target of 2. That is two thirds of its [CPU roofline](decisions/parallel-conversion.md#runs-of-rows-and-a-faster-codec).

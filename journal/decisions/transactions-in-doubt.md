@@ -106,6 +106,8 @@ Two unsafe variants give upper bounds. Without any check around the executor the
 ## Tests
 
 The simulation switches between groups and single PREPAREs, and its keys survive restarts. The differential test of the planner uses reported TIDs, which its rejected batches leave stale.
-A fault campaign of 63 faults had no violation with a build whose thresholds made changes 2, 3 and 5 to 7 always active. Removing the check of the key or of the table's end from a hinted lookup fails `TestHotRowsAreFoundByTID`.
+Two fault campaigns ran a build with thresholds low enough to use every change: 63 faults on PostgreSQL 18 before change 4, and 14 on a PostgreSQL 15 subscriber after it. Neither had a violation.
+The first failed its count of trigger calls, as did an ordinary build, because that check misidentified a copy. A third campaign stopped in a `resync --rewind` after 7 faults and then reported violations, which were not analyzed here; the run with 14 faults omitted the faults that erase commits.
+Removing the check of the key or of the table's end from a hinted lookup fails `TestHotRowsAreFoundByTID`.
 
 While the 5,000 were being released for a `LOCK TABLE`, its backend crashed in PostgreSQL 18.6. By reading, the deadlock detector sizes `visitedProcs` for `MaxBackends`, but also visits prepared transactions. The manual has the precaution.
