@@ -107,7 +107,7 @@ func Run(ctx context.Context, options Options) error {
 	p.decodedLSN = decoder.Rewind()
 	p.OnProgress(p.decodedLSN)
 	source := newReceiver(options, p.decodedLSN)
-	receiverCtx, cancel := context.WithCancelCause(ctx)
+	receiverCtx, cancel := context.WithCancel(ctx)
 	stopped, reportStop := context.WithCancelCause(receiverCtx)
 	defer reportStop(nil)
 	waiter := &shutdownWaiter{Options: options, source: source, stopped: stopped}
@@ -119,12 +119,11 @@ func Run(ctx context.Context, options Options) error {
 		}
 	})
 	goroutines.Go(func() { records.run(receiverCtx) })
-	goroutines.Go(func() { cancel(waiter.watchShutdown(receiverCtx)) })
 	err := p.decodeChunks(receiverCtx, records)
 	if receiverCtx.Err() != nil && !IsStoreError(err) {
 		err = context.Cause(receiverCtx)
 	}
-	cancel(nil)
+	cancel()
 	goroutines.Wait()
 
 	storeErr := p.waitForCommit()

@@ -36,7 +36,7 @@ func newParser(gate *shutdownWaiter, decoder *decode.Decoder) *parser {
 
 func (p *parser) run(ctx context.Context) {
 	defer close(p.output)
-	for received := range p.source.chunks {
+	for received, isOpen := p.gate.receiveChunk(); isOpen; received, isOpen = p.gate.receiveChunk() {
 		p.err = p.parseChunk(ctx, received)
 		if p.err != nil {
 			return
@@ -56,7 +56,7 @@ func (p *parser) parseChunk(ctx context.Context, received chunk) error {
 		if err != nil {
 			return err
 		}
-		if size == len(data) {
+		if size == len(data) && !received.isCopy {
 			parsed.buffer = received.data
 		}
 		err = p.decoder.Parse(parsed.batch, received.timeline, start, data[:size])

@@ -27,6 +27,7 @@ type chunk struct {
 	timeline pg.TimelineID
 	start    pg.LSN
 	data     []byte
+	isCopy   bool // data is not one of the receiver's buffers
 }
 
 // receiver reads WAL on its own goroutine, across timeline switches.
