@@ -17,8 +17,10 @@ func (e *Editor) CheckCopiedExpressions() error {
 		changes, err := entry.ParseSchemaChange(message)
 		for index := 0; err == nil && index < len(changes); index++ {
 			if change := &changes[index]; len(listGeneratedColumns(change.After)) > 0 {
-				hashes := e.Copy.Staged.GetExpressionHashes(change.After.Table.Name)
-				err = e.tx.RunQueries(func() error { return columnEditor{newDDLRunner(e, change)}.recordCopiedExpressions(change, hashes) })
+				hashes, hasMissedChanges := e.Copy.Staged.GetExpressionHashes(change.After.Table.Name)
+				err = e.tx.RunQueries(func() error {
+					return columnEditor{newDDLRunner(e, change)}.recordCopiedExpressions(change, hashes, hasMissedChanges)
+				})
 			}
 		}
 		if err != nil {
@@ -54,11 +56,11 @@ func (e columnEditor) recordExpressions(change *schema.TableChange) error {
 	})
 }
 
-// recordCopiedExpressions is recordExpressions at the end of a copy. publisherHashes is the result of copier.Result.GetExpressionHashes.
+// recordCopiedExpressions is recordExpressions at the end of a copy. publisherHashes and hasMissedChanges are the results of copier.Result.GetExpressionHashes.
 // Without a record of the former expression, only an equal one on the subscriber proves that it has missed no SET EXPRESSION.
-func (e columnEditor) recordCopiedExpressions(change *schema.TableChange, publisherHashes sqlconn.ExpressionHashes) error {
+func (e columnEditor) recordCopiedExpressions(change *schema.TableChange, publisherHashes sqlconn.ExpressionHashes, hasMissedChanges bool) error {
 	return e.visitGeneratedColumns(change, func(table *ddl.Table, source schema.GeneratedColumn, isRecorded bool) error {
-		if column := table.FindColumn(source.Name); publisherHashes != nil && column.NeedsConfirmation(source) {
+		if column := table.FindColumn(source.Name); publisherHashes != nil && (hasMissedChanges || isRecorded) && column.NeedsConfirmation(source) {
 			hashes, err := sqlconn.ReadExpressionHashes(e.SessionContext, e.Store.Conn, table.OID)
 			switch {
 			case err != nil:

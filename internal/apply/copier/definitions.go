@@ -46,14 +46,12 @@ func (r *Result) ListDefinitions(includesMapped bool) (messages []entry.Message)
 	return messages
 }
 
-// GetExpressionHashes returns the publisher's hashes for a table whose schema changes the subscription has missed,
-// by a resync or outside the slice, and nil for any other. It follows GetClaimSQL.
-func (r *Result) GetExpressionHashes(name schema.TableName) sqlconn.ExpressionHashes {
+// GetExpressionHashes returns the publisher's hashes for a table, and whether the subscription has missed its schema changes,
+// by a resync or outside the slice. It follows GetClaimSQL.
+func (r *Result) GetExpressionHashes(name schema.TableName) (_ sqlconn.ExpressionHashes, hasMissedChanges bool) {
 	index, _ := r.FindSource(name)
-	if table := r.tables[index]; table.history.IsReplicated && (r.policy.IsInitial || table.history.IsRetired) {
-		return table.plan.ExpressionHashes
-	}
-	return nil
+	table := r.tables[index]
+	return table.plan.ExpressionHashes, table.history.IsReplicated && (r.policy.IsInitial || table.history.IsRetired)
 }
 
 // GetLockSQL returns the statement that locks the tables which lack a published column, and with addsPartitions the
