@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/ingest"
@@ -103,6 +105,9 @@ func (p *replicator) bootstrapUpgrade(ctx context.Context, primary hosts.Primary
 		return err
 	}
 	prologue, changedTables := majorupgrade.BuildPrologue(shutdown, p.store.GetLog().GetState(), loaded, evidence, pg.NewTimestamp(time.Now()))
+	if err := p.loseSlotsBeyond(ctx, shutdown.LSN); err != nil {
+		return err
+	}
 	if err := errors.Join(p.completeClaim(ctx, claim, ""), p.discardToastValues(primary, shutdown.LSN)); err != nil {
 		return err
 	}
@@ -117,6 +122,25 @@ func (p *replicator) bootstrapUpgrade(ctx context.Context, primary hosts.Primary
 }
 
 const maxLoggedTableCount = 20
+
+// loseSlotsBeyond marks the slots as lost that have passed the shutdown. They have done so in the log of an earlier bootstrap, which no relay has any longer,
+// and would skip the entry that requires the copies of the tables that have changed since. checkPosition finds the subscribers that are ahead of their slots.
+func (p *replicator) loseSlotsBeyond(ctx context.Context, shutdownLSN pg.LSN) error {
+	const reason = "the only relay that had followed the upgraded publisher has lost its data"
+	slots, err := p.slots.ReadSlots(ctx)
+	for _, listed := range slots {
+		if err != nil {
+			break
+		}
+		_, err = p.slots.Update(ctx, listed.Name, func(current slot.Slot) (slot.Slot, error) {
+			if current.IsRetainingLog() && max(current.RestartLSN, current.ConfirmedLSN, current.FindSwitchEndLSN(math.MaxInt64)) > shutdownLSN {
+				current = current.MarkLost(reason, shutdownLSN)
+			}
+			return current, nil
+		})
+	}
+	return err
+}
 
 // findUpgradeLSN returns the position up to which the relay's data is known to precede the WAL of primary, or 0.
 func (p *replicator) findUpgradeLSN(primary hosts.Primary) pg.LSN {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -72,6 +73,7 @@ func TestChangesBeforeFinishAreCopied(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]struct{ sql, analyticsTables, depotTables string }{
 		"update":   {"UPDATE orders SET note = 'early'", "orders", "orders"},
+		"function": {"INSERT INTO customers (id) VALUES (100)", "customers", "customers"}, // whose generated column calls a function with a new OID
 		"truncate": {"TRUNCATE sales.events_2026_a", "events", "events"},
 		"column":   {"ALTER TABLE customers ADD rating int DEFAULT 3; CREATE TABLE sales.returns (id int PRIMARY KEY); INSERT INTO sales.returns VALUES (1)", "customers", "customers"},
 		"filter":   {"ALTER PUBLICATION north SET TABLE customers, orders WHERE (region <> 'pole'), TABLES IN SCHEMA sales; ALTER TABLE customers DROP CONSTRAINT customers_id_check", "", "orders"},
@@ -279,4 +281,61 @@ func (f *fixture) failOver() {
 	f.server.Kill()
 	topology.RequireNoError(f.t, standby.Promote(f.t.Context()))
 	f.server, f.Publisher.Server = standby, standby
+}
+
+func TestSecondBootstrapSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 17, 2)
+	analytics, depot := f.GetSubscriber("analytics"), f.GetSubscriber("depot")
+	f.shutDown()
+	f.Relays[1].Kill()
+	f.upgradeCluster()
+	f.runStep("finish")
+	endLSN := f.Publisher.MustQueryText(t, "SELECT pg_logical_emit_message(true, 'test', '')::text")
+	f.MustRunCommand(t, "wait", "--timeout", "90s")
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		_, err := topology.QueryValue[bool](ctx, f.Publisher.GetDSN(), "SELECT true FROM pgfanout.slots HAVING min(confirmed_lsn) >= $1::text::pg_lsn", endLSN)
+		return err
+	}))
+
+	// The only relay that has followed the new cluster loses its disk. The depot's slot lacks the progress on that cluster.
+	f.Relays[0].Kill()
+	f.Publisher.MustExec(t, "UPDATE pgfanout.slots SET (restart_lsn, confirmed_lsn) = (lost_lsn, lost_lsn) WHERE name = 'depot'") // which is its anchor
+	f.writeRows()
+	topology.RequireNoError(t, errors.Join(os.RemoveAll(f.Relays[0].DataDirectory), f.Relays[0].Start(), f.Relays[1].Start()))
+	f.waitForRelays("streaming", "")
+	f.RequireConverged(t, depot)
+	f.RequireState(t, analytics.Name, "lost")
+	analytics.Applier.Kill()
+	f.MustRunCommand(t, "resync", analytics.Name)
+	topology.RequireNoError(t, analytics.Applier.Start())
+	f.RequireConverged(t)
+}
+
+func TestFirstWALIsRestoredFromArchive(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 17, 1)
+	depot := f.GetSubscriber("depot")
+	f.markRows(depot)
+	f.shutDown()
+	archive, err := pgserver.CreateArchive()
+	topology.RequireNoError(t, err)
+	defer os.RemoveAll(archive.Directory)
+	f.server.SetSetting("archive_mode", "on")
+	f.server.SetSetting("archive_command", archive.GetArchiveCommand())
+	f.upgradeCluster()
+	_, err = f.server.RemoveWAL(t.Context())
+	topology.RequireNoError(t, err)
+	f.requireRefusal("restart the new cluster", "finish")
+
+	f.server.SetSetting("wal_keep_size", "1GB")
+	topology.RequireNoError(t, f.server.Restart(t.Context()))
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", `cp -p "$0"/* "$1"/pg_wal`, archive.Directory, f.server.DataDirectory).CombinedOutput()
+	if err != nil {
+		t.Fatalf("restore the segments: %v: %s", err, output)
+	}
+	f.runStep("finish")
+	f.writeRows()
+	f.requireCopiedTables(depot, "")
+	f.RequireConverged(t)
 }

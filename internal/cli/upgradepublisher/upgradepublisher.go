@@ -202,7 +202,7 @@ func (u *Upgrader) recordUpgrade(ctx context.Context, conn *pgx.Conn, primary ho
 		return err
 	}
 	if _, err := majorupgrade.FindFirstSegment(ctx, primary, relay.Shutdown.LSN); errors.Is(err, majorupgrade.ErrMissingWAL) && !acceptsFullCopy {
-		return fmt.Errorf("%w; nothing then proves that no table has changed since; restore the missing segments from the archive into pg_wal, "+
+		return fmt.Errorf("%w; nothing then proves that no table has changed since; set wal_keep_size, restart the new cluster, and then restore the missing segments from the archive into pg_wal; "+
 			"or pass --copy-all-tables to keep the slots and copy every table", err)
 	} else if err != nil && !errors.Is(err, majorupgrade.ErrMissingWAL) {
 		return err
