@@ -32,6 +32,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.IntVar(&options.ClientCount, "clients", 8, "number of connections that run the transactions")
 	flags.Float64Var(&options.BackgroundRate, "background-rate", 0, "additional transactions a second, of the freight workload")
 	flags.BoolVar(&options.HasAdoption, "adopt", false, "start one subscriber with built-in replication, and adopt it")
+	flags.BoolVar(&options.UpgradesPublisher, "upgrade-publisher", false, "run pg_upgrade from --publisher-version to the newest version in the second round")
 	flags.StringVar(&options.PreviousBinary, "upgrade-from", "", "`path` of a previous release, which runs the first rounds")
 	parseFeatures := addFeaturesFlag(command, faults.Features)
 	flags.StringVar(&options.Binary, "pgfanout", "", "`path` of the binary to test (default: the one beside this program)")

@@ -41,7 +41,7 @@ really differs. So the filter has one new rule, and changes before `finish` need
 - **Proving the old cluster's end by an online checkpoint**, so that the shutdown need not be decoded. The relays' own writes to `pgfanout.slots`, and `ANALYZE`, consume XIDs after it.
 - **A blocking `prepare`** that waits for the shutdown. A script cannot run it, so `confirm` is a third step. It is the last moment at which a failure is harmless with `--link`.
 - **Releasing withheld WAL when the primary answers 57P03.** A crash gives the same code. Only the walsender's `CommandComplete` proves a clean shutdown.
-  If the withheld WAL fills all 22 buffers first, the relay disconnects, so that the shutdown cannot hang; `confirm` then fails.
+  The relay keeps the withheld WAL in memory until then. Beyond 256 MiB and one segment it disconnects, so that the shutdown cannot hang; `confirm` then fails.
 
 ## Mistakes that the tests found
 
@@ -50,9 +50,28 @@ really differs. So the filter has one new rule, and changes before `finish` need
 - A subscriber stores a digest of each unpublished generated column, which contains function OIDs. After the upgrade, any copy of such a table stopped for a confirmation.
   An equal SQL text on both servers now overrides the record.
 
+## Independent test
+
+`testbed faults --upgrade-publisher` runs the upgrade under the history checker. The shutdown interrupts the load, one applier is down throughout, each command is first killed, all relays are killed
+three times (once during `finish`), and the new cluster crashes before `finish`. The recorder reads the last WAL from a copy of the old cluster. `TestCampaignUpgradesPublisher` runs it from 15 with a standby.
+
+Scripts with `pg_ctl`, `pgbench`, TLS and the manual's roles also covered `--check`, `--link`, `vacuumdb` before `finish`, `restore_command` afterwards, TOAST rows that cross a filter, copies in progress,
+a standby that is stopped first or left running, a promoted old standby, and the old primary started again. They found four defects.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| `confirm` failed in five of five attempts with a synchronous standby under load. | The receiver has 22 buffers, and each small message occupies one. With `archive_mode`, the shutdown also pads a segment of 16 MiB. The relay took full buffers for a hang, and disconnected. | The withheld WAL is copied out of the buffers, up to a limit in bytes. |
+| **Subscribers silently lacked rows** after the first relay on the new cluster had lost its disk, before a peer had copied it. | The peer bootstrapped again, and put the entry that requires the copies at the shutdown. The slots had passed that position in the first log, so no check read it. | A bootstrap first marks the slots beyond the shutdown as lost. The existing check of a position moves back a subscriber that is ahead of its slot. |
+| Restoring the first segments into `pg_wal` did not help. | The walsender compares with the last removed segment in shared memory, whatever files exist. | The remedy now restarts the server first, and has a test. |
+| Any automatic copy of a table with an unpublished generated column stopped for a confirmation. | Equal SQL text overrode the recorded digest only in a `resync`, or after the table had left the slice. | It does so in every copy. |
+
+Moving the slots back to the shutdown would have kept more of them. It was not built: a consumer and a switch of publications each supply a later position that no check examines.
+
 ## What remains
 
-- Such a table still stops for the confirmation if it leaves and enters the slice after the upgrade, or with `--copy-all-tables`.
+- A table with an unpublished generated column still stops for the confirmation if it leaves and enters the slice after the upgrade, with `--copy-all-tables`, or at a copy if the subscriber's expression differs on purpose.
 - The other relays copy the whole log, so there is one relay for that time. Independent bootstraps would not give equal entries.
 - `finish` does not read the first WAL through `restore_command`.
 - An unchanged pending copy is discarded, because its snapshot is of another timeline.
+- A subscriber that needs a TOAST value from the publisher is `blocked` until `finish`, although it continues by itself.
+- After a second bootstrap, a consumer whose stored position precedes the shutdown can request a later one, and is not stopped.

@@ -65,6 +65,8 @@ type Options struct {
 	// PreviousBinary, if not empty, is the path of the release that runs until upgradeRound. It excludes
 	// FeatureOptions and HasAdoption.
 	PreviousBinary string
+	// UpgradesPublisher runs pg_upgrade from PublisherVersion to the newest version in publisherUpgradeRound. It excludes PreviousBinary.
+	UpgradesPublisher bool
 	// Only, if not nil, selects faults and scenarios by name.
 	Only *regexp.Regexp
 	// Binary is the path of pgfanout; the default is that of topology.GetBinary.
@@ -171,8 +173,8 @@ func (c *campaign) recoverAfterFailure(ctx context.Context) bool {
 
 func (o *Options) resolveBinaries() (err error) {
 	if o.PreviousBinary != "" {
-		if o.HasAdoption {
-			return errors.New("the previous release cannot adopt a subscription")
+		if o.HasAdoption || o.UpgradesPublisher {
+			return errors.New("the previous release can neither adopt a subscription nor upgrade the publisher")
 		}
 		o.Features = slices.DeleteFunc(slices.Clone(o.Features), func(feature history.Feature) bool { return feature == FeatureOptions })
 	}
@@ -193,8 +195,9 @@ func (c *campaign) runRounds(ctx context.Context, random *rand.Rand) error {
 	if len(faults)+len(scenarios) == 0 {
 		return fmt.Errorf("no fault matches %q", c.options.Only)
 	}
-	for round := 0; c.result.CountFaults() < c.options.FaultCount; round++ {
-		if c.options.Duration > 0 && time.Since(c.startTime) > c.options.Duration {
+	for round := 0; ; round++ {
+		isOver := c.result.CountFaults() >= c.options.FaultCount || c.options.Duration > 0 && time.Since(c.startTime) > c.options.Duration
+		if isOver && (!c.options.UpgradesPublisher || round > publisherUpgradeRound) {
 			break
 		}
 		c.logf("round %d", round)
@@ -204,6 +207,8 @@ func (c *campaign) runRounds(ctx context.Context, random *rand.Rand) error {
 			available = []injection{c.prepareAdoption()}
 		case isUpgrading && round == upgradeRound:
 			available = []injection{{name: "upgrade", run: (*actor).upgradeDaemons}}
+		case c.options.UpgradesPublisher && round == publisherUpgradeRound:
+			available = []injection{{name: "upgrade-publisher", run: (*actor).upgradePublisher}}
 		// The first round disturbs the catalog bootstrap and the initial copies.
 		case round == 0 || isUpgrading || len(faults) > 0 && random.Float64() >= scenarioShare:
 			available = nil

@@ -80,9 +80,15 @@ func (c *client) runLoad(ctx, stop context.Context, index int) error {
 // runTransaction records the transaction and returns its ID. A failure that faults or contention
 // can cause is an outcome, not an error.
 func (c *client) runTransaction(ctx context.Context, p plan) (int, error) {
+	c.recorder.loadMutex.RLock()
+	defer c.recorder.loadMutex.RUnlock()
+	p.isTwoPhase = p.isTwoPhase && c.recorder.twoPhaseMutex.TryRLock()
 	id := c.recorder.addTransaction()
 	transaction := Transaction{Region: p.region, IsMigration: p.isMigration}
 	err := c.runStatements(ctx, id, p, &transaction)
+	if err != nil && p.isTwoPhase {
+		c.recorder.twoPhaseMutex.RUnlock()
+	}
 	if classifyOutcome(err) == coordinator.OutcomeRefused && !slices.Contains(expectedSQLStates, sqlconn.GetErrorCode(err)) {
 		return id, fmt.Errorf("run transaction %d: %w", id, err)
 	}
@@ -157,6 +163,7 @@ func (c *client) deliverVerdicts(ctx context.Context, now time.Time) (err error)
 // The checker allows one commit for each transaction, so a COMMIT PREPARED that may have been executed and
 // erased is followed by ROLLBACK PREPARED.
 func (c *client) deliverVerdict(ctx context.Context, pending pendingVerdict) error {
+	defer c.recorder.twoPhaseMutex.RUnlock()
 	transaction := pending.transaction
 	command := "ROLLBACK"
 	if transaction.IsCommitSent {

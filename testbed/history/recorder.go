@@ -63,6 +63,8 @@ type Recorder struct {
 	features       atomic.Pointer[[]Feature]
 	isErasing      atomic.Bool // from RecordErasure to EndErasure
 	migrationMutex sync.Mutex  // held from a migration's start to its verdict
+	// A transaction holds a read lock of loadMutex while its statements run, and one of twoPhaseMutex until its verdict.
+	loadMutex, twoPhaseMutex sync.RWMutex
 
 	mutex        sync.Mutex
 	transactions []Transaction

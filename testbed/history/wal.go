@@ -53,6 +53,8 @@ type walFollower struct {
 	mutex    sync.Mutex // held during a poll
 	startLSN pg.LSN
 	records  []WALRecord
+	// hasGap is true from the end of a cluster's WAL until a poll has found the first segment of its successor.
+	hasGap bool
 }
 
 func startWALFollower(ctx context.Context, dsn string) (*walFollower, error) {
@@ -106,6 +108,12 @@ func (f *walFollower) poll(ctx context.Context, conn *pgx.Conn) error {
 	end, err := readFlushLSN(ctx, conn)
 	if err != nil {
 		return err
+	}
+	if f.hasGap {
+		if err := conn.QueryRow(ctx, oldestLSNSQL).Scan((*uint64)(&f.startLSN)); err != nil {
+			return err
+		}
+		f.hasGap = false
 	}
 	isReplaced := func(index int) bool {
 		known := f.records[index]
