@@ -70,6 +70,7 @@ Both designs therefore remain. The monitor times its own flush during a backlog,
 | A further statement writes all rows but those that depend on the previous batch | 1.01 ±0.02; quiet 0.86 ±0.05 |
 | ... and polls | 0.97 ±0.02; quiet 0.97 ±0.03 |
 | No polling for a verdict; no flush worker | 1.01 ±0.03; 1.00 ±0.04 |
+| Plain equality instead of the backward scan for the orders | 1.03 ±0.03; 14.7 µs for each row against 15.0 |
 | 7 workers for batches instead of 10; 15 | 1.03 ±0.03; 0.95 ±0.02 |
 | Half as many batches in flight, which shortens the update chains; half as many more | 0.93 ±0.02; 1.01 ±0.02 |
 
