@@ -261,10 +261,14 @@ func (f *fleet) measureIdleCost(ctx context.Context) error {
 	addShare("idle subscriber", usage.subscribers, 0)
 	f.report.addValue("idle subscriber, transactions", "txn/s", (after-before)/time.Since(startTime).Seconds(), maxIdleTransactionRate)
 	f.report.addValue("idle applier, private RSS", "MiB", float64(size)/mebibyte/float64(min(f.AppliersPerMachine, f.ClientCount)), 0)
-	return f.recordDuration("status --json", maxStatusSeconds, func() error {
+	err = f.recordDuration("status --json", maxStatusSeconds, func() error {
 		_, err := f.GetStatus(ctx)
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return f.recordDuration("wait for one idle subscription", 0, func() error { return f.runCommand(ctx, "wait", f.Subscribers[0].Name) })
 }
 
 // runUnderLoad runs the steps while the publisher commits Rate transactions a second.
