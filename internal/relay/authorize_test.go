@@ -111,6 +111,7 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 			"sequences": getError(client.GetSequences(ctx, "other")),
 			"drop":      client.DropSlot(ctx, "other"),
 			"standby":   client.CheckStandby(ctx, "other"),
+			"wake":      client.WakeAppliers(ctx, []string{"own", "other"}),
 			"log":       getError(client.OpenLog(ctx, 0)),
 		} {
 			requireCode(t, name+" "+request, protocol.CodeForbidden, err)
