@@ -57,6 +57,9 @@ func TestWritesAreCompareAndSet(t *testing.T) {
 	advanced, err := created.Advance(1, 2<<40, pg.Position{LSN: 3 << 40, Anchor: pg.Anchor{LSN: 5}})
 	advanced.RewoundLSN, advanced.ReleasedLSN = 4<<40, 6
 	requireEqual(t, "create tables", nil, CreateTables(ctx, conn), err)
+	var options []string
+	err = conn.QueryRow(ctx, "SELECT reloptions FROM pg_class WHERE oid = 'pgfanout.slots'::regclass").Scan(&options)
+	requireEqual(t, "options of the slots", []string{"fillfactor=20", "autovacuum_analyze_threshold=2147483647"}, options, err)
 	for index, step := range []struct {
 		change        SlotChange
 		expectedCount int

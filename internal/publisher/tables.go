@@ -32,8 +32,24 @@ func CreateTables(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `DO $$ BEGIN IF NOT EXISTS (SELECT FROM pgfanout.bootstrap) THEN
 		INSERT INTO pgfanout.bootstrap VALUES (`+strconv.Itoa(tablesVersion)+`) ON CONFLICT DO NOTHING; COMMENT ON TABLE pgfanout.bootstrap IS NULL;
 	END IF; END $$`)
+	if err == nil {
+		_, err = conn.Exec(ctx, disableAnalyzeSQL)
+	}
 	return err
 }
+
+// disableAnalyzeSQL keeps autovacuum from analyzing the slots. With many slots, its commit would advance them all, and those
+// updates would cause the next ANALYZE, so that no applier stayed idle. After a failure, the next call tries again.
+const disableAnalyzeSQL = `DO $$ BEGIN
+	IF NOT EXISTS (SELECT FROM pg_catalog.pg_class, pg_catalog.pg_options_to_table(reloptions)
+		WHERE oid = 'pgfanout.slots'::pg_catalog.regclass AND option_name = 'autovacuum_analyze_threshold')
+	THEN
+		SET LOCAL lock_timeout = '100ms';
+		SET LOCAL synchronous_commit = local;
+		ALTER TABLE pgfanout.slots SET (autovacuum_analyze_threshold = 2147483647);
+	END IF;
+EXCEPTION WHEN insufficient_privilege OR lock_not_available THEN
+END $$`
 
 // ReadOwnFileNodes returns the file nodes of the tables that relays write periodically.
 func ReadOwnFileNodes(ctx context.Context, conn *pgx.Conn) ([]pg.OID, error) {
