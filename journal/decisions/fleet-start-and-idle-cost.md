@@ -19,12 +19,69 @@ and `status` reached no relay. Reading the code gave four more causes, which wer
 - First copies queue on the relay, before the applier installs anything. The queue is carried by the reports, and so needs no storage. A random delay at the start was
   rejected: it would also delay the restart of one applier, and bounds nothing if copies are long. A failed session gives up its turn, so that dead subscribers cannot fill the queue.
 - The relay tells appliers to check up to four times less often. The limit is the 2 s after which `status` calls a subscription disconnected.
-  Slowing only idle appliers was rejected, because `wait` needs a check that starts after it, and would take seconds in every small deployment.
+
+After these changes 1,000 appliers still did not start on 32 cores (5f716920): about 700 were current, and hundreds alternated with `disconnected`. That run was never profiled.
+The two changes below ended it, and were measured together.
+
+## The idle applier
+
+On a busy machine, with 40 subscriptions, an idle applier took 2.7% of a core and 36 transactions a second. Eight loops had their own timers, and a wake-up cost far more than its query.
+
+| Option | Result |
+|---|---|
+| Longer intervals for each poll | Not built. `wait` needs a check that starts after it, and would take seconds. |
+| The counters of `pg_stat_database` as the detector | Not built. They are for one database, but a backend can report them 10 s late, so they prove nothing. |
+| A digest of the catalogs as the detector | Not built. It is for one database, but must list every catalog and table on which any check depends, also any future check. |
+| **Compare `pg_current_snapshot()`** | Chosen. An equal snapshot proves that no transaction has written anything, whatever the checks read. |
+
+The snapshot covers the whole server, which is the cost of that choice. In the first run with 1,000, autovacuum was still analyzing the 50 new databases of each server, and an idle
+subscription took 6.2 transactions a second. The scenario now vacuums first. A full check once a minute covers what has no XID: deadlines, and tables that a check has skipped for a lock.
+
+The promises that the polls had guarded are kept as follows.
+
+| Promise | While idle |
+|---|---|
+| `wait` sees a check that follows its start | The command sends a wake request each second, and the relay passes it down the stream. A probe without a change also counts as a check, so a command of 0.4.0 succeeds too. |
+| A stopped applier is not `streaming` | The relay allows the longer interval only while the stream is open. |
+| A hung subscriber is reported | A probe that is 1 s late makes the applier active. |
+| A standby takes over in time | Its announcement wakes the applier, which therefore never becomes idle. |
+| A superseded applier exits | A relay that receives another epoch wakes its applier. |
+| A relay that is cut off is left | The receipt names the peers that the relay reaches. Only if one is missing does the applier compare the relays. |
+| A revoked relay is refused | The check follows a read or a write instead of a timer. |
+| Sequences follow | The applier still asks the relay at each probe, because most calls of `nextval` write no WAL. |
+
+With separate processes and 100 subscriptions, on a busy machine, that alone gave 0.13% of a core for the applier.
+Keepalives stay at 100 ms below 100 subscriptions, because they let an applier leave a paused relay in 0.3 s.
+
+A profile of the relay at 200 then showed a quarter of its time in JSON: the peer's status with all slots, and `pgfanout.slots`, each four times a second. Peers now get seven
+fields of a slot, an equal text is not parsed again, and a fleet gets a heartbeat every 2 s. These three were measured together.
+
+## One process for many appliers
+
+An idle applier has 16 MiB of private memory, and 7 MiB with `GOGC=20`, so 200 processes cannot fit in 1 GiB. In a shared process it has 2 MiB.
+
+| Option for a panic | Result |
+|---|---|
+| Let the process die, and move the applier that caused it | Not built. All others would recover their sessions, which takes seconds for 200. |
+| Turn the panic into the goroutine's error | Not built. A goroutine without an error result would look finished, so a partial copy could commit, and a mutex can stay locked. |
+| **Close the applier's sockets, and block the goroutine forever** | Chosen. It equals a kill, which every promise survives. The applier continues in its own process, so repeated panics leak nothing more. |
+
+The shared process is a child of `up`, so that its lack of memory ends no relay. Up to 24 appliers keep their own processes.
+
+## Results
+
+[Sizing](../../docs/sizing.md#cost-of-a-subscription) has the figures of the second of two runs with 1,000 subscriptions on 32 idle cores. In the first, an idle applier and its share
+of the relays took 0.21% of a core, and in the second 0.12%. The loss of a relay took 8.7 s and then 2.0 s; nothing was changed for it, and the first run's host was contended.
+Both runs ended with every subscriber equal to its slice.
+
+The second run still had 2.9 transactions a second on an idle subscriber. The wrong guess had been that vacuuming first would end all writes. A trace with 100 subscriptions
+showed a loop with a period of one minute: autovacuum analyzes `pgfanout.slots`, that commit advances every slot, and those updates exceed the threshold for the next ANALYZE.
+Each step also moves the position of every applier. Relays now disable automatic ANALYZE for that table.
 
 ## Not done
 
-- **1,000 real appliers still do not start on one machine of 32 cores.** In one run of 5f716920, at least 708 were current at one moment, but the machine was saturated,
-  hundreds alternated with `disconnected`, and the run ended after 190 s, before any load. It was not profiled. The idle cost of the running appliers and their backends is the first suspect.
-- An idle applier of a small deployment runs about 40 transactions a second on its subscriber. Less than one needs checks on demand: `wait` would have to reach the applier through its stream.
-- `up` still runs one process for each applier. An idle one has 16 MiB of private memory, and 7 MiB with `GOGC=20`, so 200 processes cannot fit in 1 GiB.
-  One process for all needs recovery from panics at about 25 places that start goroutines, and a way to abandon an applier whose panic has left a mutex locked.
+- While the publisher writes outside a slice, its applier stores the position up to ten times a second, and is not idle. Storing it less often would show as lag,
+  and each store changes the snapshot.
+- 1,000 appliers as separate processes on one machine start more slowly: in one run 891 were current after 160 s, when its timeout ended it.
+- The idle cost has not been measured on an idle machine since the ANALYZE loop ended. The command is `testbed scale subscriptions --clients 1000 --rate 40000 --idle-duration 3m`.
+- A subscription with a standby applier is never idle.

@@ -30,10 +30,10 @@ a second, in memory, and the applier takes only its time.
 | Relay, cores | 0.13 to 0.16 | 0.06 to 0.09 |
 | Appliers, cores | 0.19 to 0.26 | 0.17 to 0.21 |
 
-**The CPU time is not nearly zero.** Each applier still wakes about 20 times a second, for its checks, reports and keepalives. In
+**The CPU time was not nearly zero.** Each applier still woke about 20 times a second, for its checks, reports and keepalives. In
 a profile, 62% of its time is in the Go scheduler and monitor thread, and 19% in the checks. Sending only every fourth idle report
-(the third run above) gained nothing measurable and would slow `wait --lsn`, so it was dropped. One timer for all periodic work,
-with a longer period while idle, is the untried remedy.
+(the third run above) gained nothing measurable and would slow `wait --lsn`, so it was dropped. [One probe for all periodic work](fleet-start-and-idle-cost.md#the-idle-applier)
+has since replaced those timers.
 
 ## A transaction that stays prepared
 

@@ -186,7 +186,9 @@ they store values at which `pgoutput` fails.
 | `open` | 5,000 interleaved transactions write 4 GiB | about 18 GiB |
 | `large` | One transaction writes 10 GiB | about 28 GiB |
 | `beside` | Small commits beside one transaction of 768 MiB, also with built-in replication | about 4 GiB |
-| `subscriptions` | 500 clients (`--clients`) pause at different positions, with 1,000 unpublished tables (`--tables`) | about 2 GiB |
+| `subscriptions` | 500 appliers (`--clients`), 200 for each `up` (`--per-machine`): idle, under load, and while a relay and appliers are killed | about 20 MiB for each, and 40 MiB of memory |
+| `slice` | A subscriber with a thousandth of the rows passes 2 million commits (`--commits`) | about 1 GiB |
+| `clients` | 500 clients (`--clients`) pause at different positions, with 1,000 unpublished tables (`--tables`) | about 2 GiB |
 | `prepared` | Two transactions stay prepared for five minutes under load, while every process is killed | about 5 GiB |
 | `backlog` | Two subscribers fall 20 GiB behind; one catches up, and one passes `max_slot_lag` | about 8 GiB |
 | `copy` | A table of 20 GiB is copied under load, while each process and server is killed | about 100 GiB |

@@ -25,7 +25,11 @@ Heartbeats, `IsResolved` and repeated Table messages already depended on timing.
 
 `TestRoutedStreamsEqualFilteredStreams` compares the bytes for random filters, rows, prepared transactions and changes of the publications. Five mutations each made it fail:
 no entries for NULL, no old tuple of an UPDATE, no invalidation after DDL, no check for a gap between chunks, and an AND with a fallible first operand.
-With the threshold of 32 readers removed, 42 scenarios of row filters passed. The test has no partitioned table.
+With the threshold of 32 readers removed, 42 scenarios of row filters passed.
+
+A later, independent check found no defect. It compared each side effect of a rejected row in `processRow` with `GetInterest`, and added
+`TestRoutedSubscribersEqualTheirSlices`: partitions with different column orders, rows that move between filters and partitions, prepared transactions, changed filters, a dropped column and relay kills.
+All scenarios of `testbed/compat` also passed with the threshold of 32 readers removed, blocks of 2 KiB, no tail in memory and no pause of the scan.
 
 ## Gain
 
@@ -38,7 +42,21 @@ In one run on 32 idle cores, `BenchmarkThousandStreams` took 192 µs of CPU time
 - Prepare entries and verdicts reach every stream.
 - An entry above 256 KiB makes every stream open a reader of its own for a moment.
 
-## Not done
+## A small slice behind a backlog
 
-A small slice passes a backlog no faster than before. With a thousandth of the rows, nearly every block has a match, so a summary for each block would skip nothing.
-Ten times the rate needs blocks that are decompressed and indexed in parallel, or an index that is stored with the log.
+One goroutine decompressed and filtered the whole log, at about 200 ns for each commit. With a thousandth of the rows, nearly every block has a match.
+
+| Option | Result |
+|---|---|
+| A summary or an index stored with each block | Not built. Nearly every block must still be decompressed, which is about 60 ns for each commit, so one core gains at most three times. |
+| Build the router's chunks from the files, in parallel | Not built. Hashing and sorting every row costs about as much as the filter. |
+| A reader for each range of LSNs | Not built. Each needs a seek, and counts toward the limit above which all readers get small buffers. |
+| **Decode and search the next blocks in parallel, with a copy of the filter's interests** | Chosen. If an entry changes the interests, the stream searches the rest again. |
+
+On a busy machine, `BenchmarkBacklog` took 134 ns of CPU time for each commit instead of 193, and about the same as before for a twelfth of the rows.
+A stream that needs more than half of four successive blocks pauses the scan. Six mutations each made a test fail; two had first survived, because
+the test's definitions always ended a block, and because its changes were still in the relay's memory.
+
+On 32 idle cores, `testbed scale slice --commits 20000000` passed 44, 47.6 and 48 million commits a second, against 5.43, 5.49 and 5.76 at 10f5c061.
+That is 8.7 times by the medians, and **misses the target of ten**. The scan then uses only about five cores, so a serial part limits it. That part was not profiled. The first suspects are the
+network write after each block, and the applier, which writes its 20,000 rows in the same 0.4 s.
