@@ -26,6 +26,7 @@ Others would have passed without testing that. The copy of such a table is no sl
 The rows are still saved, because a local row can satisfy the earlier filter too.
 
 With the removed rows on every page of 20 million, removing 1% took 16 s and 10% took 18 s (one run, on one disk with two other copies). The cost is for each page, which gets a full-page image in WAL.
+With 5,000 transactions in doubt, the sessions alone make the pause 2.2 to 2.6 s at 200,000 rows (two runs, busy).
 
 ## Rows that leave the earlier filter of a widening
 

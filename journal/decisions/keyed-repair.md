@@ -24,3 +24,4 @@ Single runs on a busy machine, behind 10 million inserted rows: `repair --table`
 It reads the log twice, because a PREPARE precedes its verdict, and so still misses 2 s behind such a backlog. The relay would have to select the changes, which was not built.
 
 `--key` and `--conflict` use the write path of the full `repair`, so there is no second one to delete.
+Without a backlog, both took 0.12 to 0.75 s on a table of 2 million rows under writes (busy). That run killed the command, the applier and the relay at random times, and the table was equal at its end.
