@@ -82,7 +82,7 @@ func TestCopyRebuildsOnlyReproducibleIndexes(t *testing.T) {
 				CREATE INDEX computed ON item (lower(label)); CREATE INDEX partial ON item (id) WHERE code > 5;
 				CREATE INDEX hashed ON item USING hash (id);
 				CREATE INDEX renamed_column ON item (old_name); ALTER TABLE item RENAME old_name TO new_name`)
-			copyAndCompare(t, top, `"Key'%" computed hashed ordered partial unique_label`)
+			copyAndCompare(t, top, `"Key'%" clustered commented commented_constraint computed hashed identity ordered partial unique_label`)
 			top.Publisher.MustExec(t, "UPDATE item SET label = 'changed' WHERE id = 7")
 			top.RequireConverged(t)
 		})

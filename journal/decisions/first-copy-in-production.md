@@ -59,6 +59,16 @@ or an enum, whose names are locked. A validation and an attachment need trees wi
 | `wal_compression = lz4` for the index | Within the variation |
 | Planning the publisher's tables concurrently, opening its connections ahead, ranges of at least 4 MiB, one test of the store's functions for each session instead of two, and all workers for an index of 1 GB | Not timed separately. Traces on a busy machine showed 15 to 80 ms for each of the first four. |
 
+## Result
+
+[The manual](../../docs/performance.md#copies) has the runs. Tables with foreign keys reach 6.7 times built-in replication. **One table with a sequential key reaches 3.9, and misses the target of 5.**
+Its fastest run took 3.6 s: 0.37 to start, 1.5 to load, 1.5 for the index, and 0.23 for the switch. The index is at the limit of SQL alone, and would leave 1.4 s for all else, so the load would have to reach
+the 0.6 s of its CPU time. Its waits were not sampled again after the WAL writer was woken. With a foreign key's second index, the builds took 2.7 of 4.9 s.
+
+**Small copies miss the target of 1**, at 0.92 for 600,000 rows on a disturbed machine. Release 0.4.0 took 3.5 s for them, and the current version 1.9. The loss that 0.4.0 added was not bisected, and a superuser's tables were not timed again.
+
+About 690 further scenarios with `minSwapSize` at 0 found one older bug: a binary `COPY` needs a receive function for the columns that it does not list, too.
+
 ## What remains
 
 - A table that is published through its root, a materialized view, an identity column of a partition, or a function of a less privileged owner still sends all tables through one backend. So do more than 200 tables, and an `INSERT` in doubt.
