@@ -209,6 +209,7 @@ type RangeRequest struct {
 	// for each key that has changed since the snapshot of the staged rows, and then the rows of those keys.
 	KeyColumns []int `json:"key_columns,omitzero"`
 	// IsKeyed selects the keys of the erased commits and of the commits since the stream's position instead. Only a Copy entry at the end of this snapshot may install those rows.
+	// The response then begins with a Delete message of the table InsertedKeyTableID for each key that one of the latter commits has given to a row.
 	IsKeyed bool `json:"keyed,omitzero"`
 }
 

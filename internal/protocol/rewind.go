@@ -7,10 +7,14 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // PathRewind takes a RewindRequest. See Client.RewindSlot.
 const PathRewind = "/" + Version + "/slot/rewind"
+
+// InsertedKeyTableID is described at RangeRequest.IsKeyed.
+const InsertedKeyTableID schema.TableID = 0
 
 // rewindTimeout covers two passes over the erased entries.
 const rewindTimeout = 10 * time.Minute

@@ -142,10 +142,10 @@ func TestRewindCopiesOnlyChangedKeys(t *testing.T) {
 		"ALTER TABLE private ADD erased int",
 		"COMMIT PREPARED 'committed, then in doubt'", "COMMIT PREPARED 'committed, then rolled back'", "ROLLBACK PREPARED 'rolled back, then committed'",
 		"BEGIN; INSERT INTO shipment VALUES (103, 1, 'prepared', 0); PREPARE TRANSACTION 'erased'")
-	f.whole.MustExec(t, "UPDATE shipment SET note = 'note of an erased row' WHERE id = 101")
+	f.whole.MustExec(t, "UPDATE shipment SET note = 'note of an erased row' WHERE id = 101; INSERT INTO stop VALUES (200, '2029-01-01', 'local')")
 	f.execEach("ROLLBACK PREPARED 'committed, then rolled back'", "COMMIT PREPARED 'rolled back, then committed'",
 		"INSERT INTO shipment VALUES (101, 1, 'another', 0), (103, 1, 'retried', 0)", "UPDATE shipment SET weight = 3 WHERE id IN (2, 6)",
-		"UPDATE shipment SET id = 107 WHERE id = 7", "DELETE FROM stop WHERE shipment = 4", "INSERT INTO untouched VALUES (1)",
+		"UPDATE shipment SET id = 107 WHERE id = 7", "DELETE FROM stop WHERE shipment = 4", "INSERT INTO stop VALUES (200, '2029-01-01', 'published')", "INSERT INTO untouched VALUES (1)",
 		"BEGIN; INSERT INTO untouched VALUES (2); PREPARE TRANSACTION 'erased'")
 	status, err := f.RunCommand(t.Context(), "status")
 	requireNoError(t, err)
@@ -163,7 +163,7 @@ func TestRewindCopiesOnlyChangedKeys(t *testing.T) {
 	f.whole.RequirePreparedGIDs(t, "committed, then in doubt", "erased", "in doubt")
 	f.requireSavedRows("shipment", `erased (1,1,"code 1",2,"note 1"); erased (101,1,retried,0,"note of an erased row"); erased (104,0,"code 4",0,"note 4"); `+
 		`erased (11,1,"code 11",11,); erased (13,1,"code 13",13,); erased (2,0,"code 2",1,"note 2"); erased (5,0,"code 5",0,"note 5")`)
-	f.requireSavedRows("stop", "erased (2,2030-01-01,depot)")
+	f.requireSavedRows("stop", "erased (2,2030-01-01,depot); overwritten (200,2029-01-01,local)")
 	f.requireSavedRows("event", "deleted (erased)")
 	f.requireSavedRows("rate", "deleted (3,3)")
 	f.requireText("1 note 1, 2 note 2, 5 note 5, 6 note 6, 107 note 7", "SELECT string_agg(id || ' ' || note, ', ' ORDER BY id) FROM shipment")
@@ -284,6 +284,21 @@ func TestRewindUsesRelayWithErasedLog(t *testing.T) {
 	if saved := regional.MustQueryText(t, "SELECT string_agg(row_text, ' ') FROM pgfanout.saved_rows"); !strings.Contains(saved, `(1,1,"code 1",1)`) {
 		t.Fatalf("expected the erased row among the saved ones, actual %s", saved)
 	}
+}
+
+// The keys exceed the 4 MiB for which an automatic copy knows that the publisher has replaced the rows.
+func TestRewindSavesNoRowOfLaterChanges(t *testing.T) {
+	t.Parallel()
+	f := startRewindFixture(t, 1, false)
+	f.execEach("CREATE TABLE label (name text PRIMARY KEY, version int); ALTER PUBLICATION whole ADD TABLE label",
+		"INSERT INTO label SELECT repeat(md5(id::text), 50), 0 FROM generate_series(1, 3000) id")
+	f.RequireConverged(t)
+	f.eraseCommits("UPDATE label SET version = 1 WHERE name = repeat(md5('1'), 50)")
+	f.execEach("UPDATE label SET version = 2")
+	f.MustRunCommand(t, "resync", "whole", "--rewind")
+	f.finishRewind()
+	f.RequireConverged(t)
+	f.requireText("erased", "SELECT string_agg(cause, ' ') FROM pgfanout.saved_rows")
 }
 
 // No erased commit has changed a row of the slice, so the stream needs no copy.

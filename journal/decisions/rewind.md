@@ -21,7 +21,7 @@ Only the chosen options were built, unless the table says otherwise.
 | The rows of a changed key | A keyed copy: a refresh of the keys of both histories | Undoing needs the old rows, which WAL has only with `REPLICA IDENTITY FULL`. |
 | A keyed staging table after an interruption | Discarded. Its keys cover the changes up to the end of one snapshot only. | A refresh would have to add the keys of later changes before the Copy entry can apply those. |
 | A keyed merge that fails | That table is copied whole. | The full merge of pending keys would delete every row that the partial staging table lacks. |
-| Which rows are saved | The relay names exactly the rows that erased commits have left, and the applier saves them with the cause `erased`. | The rule of automatic copies saves the publisher's own later changes too beyond 262,144 keys, which would hide the erased rows. |
+| Which rows are saved | The relay names exactly the rows that erased commits have left, and the applier saves them with the cause `erased`. A keyed merge otherwise saves only a row at a key that the publisher has inserted since. | The rule of automatic copies saves the publisher's own later changes too beyond 262,144 keys, which would hide the erased rows. |
 
 A row whose key an erased commit has assigned is deleted before the merge. A sequence can give that key to another row in the new history, which would otherwise inherit the subscriber-only values.
 
@@ -46,4 +46,3 @@ In one run on a busy machine, the command took 1.4 s for 250,000 erased rows in 
 - A relay serves its newest entries before it syncs them. If all relays that had the subscriber's last transaction were killed with the publisher, there is no proof.
 - Without a checkpoint from before the fork, the relays start a new change log, and no subscriber can be rewound.
 - The Copy entry applies all commits since the failover in one transaction, so the rewind takes longer the later it is run.
-- A keyed merge saves the rows of later changes as any automatic copy does, beyond 262,144 keys. It could instead save only the stored rows at keys that those changes have inserted.

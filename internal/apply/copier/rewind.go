@@ -47,26 +47,42 @@ func (l *loader) canCopyKeys(table *stagedTable, history store.TableHistory) boo
 		slices.Equal(slices.Sorted(slices.Values(table.keyColumns)), slices.Sorted(slices.Values(generator.Key)))
 }
 
-// createPendingKeys replaces createKeyTable for a keyed copy.
+// createPendingKeys replaces createKeyTable for a keyed copy, whose key table has the inserted keys.
 func (l *loader) createPendingKeys(ctx context.Context, table *stagedTable) (err error) {
-	name := table.staging.GetPendingTableName()
-	table.keyModel, err = l.recreateKeyTable(ctx, table, name, target.KeyedMerge{Keys: name.Quote()}.GetPassColumnSQL())
+	createTable := func(name schema.TableName) (*target.Table, error) {
+		return l.recreateKeyTable(ctx, table, name, target.KeyedMerge{Keys: name.Quote()}.GetPassColumnSQL())
+	}
+	if table.keyModel, err = createTable(table.staging.GetKeyTableName()); err == nil {
+		table.pendingKeyModel, err = createTable(table.staging.GetPendingTableName())
+	}
 	return err
 }
 
-// loadKeys commits the pending keys of a keyed copy, and their rows.
+// loadKeys commits the keys of a keyed copy, and their rows.
 func (t *tableTransfer) loadKeys(ctx context.Context, w *worker) error {
 	table := t.table
-	err := t.readRange(ctx, protocol.RangeRequest{KeyColumns: table.keyColumns, IsKeyed: true}, func(rows []entry.Message) error {
-		keyCount := slices.IndexFunc(rows, func(row entry.Message) bool { return row.GetKind() != entry.MessageDelete })
-		if keyCount < 0 {
-			return w.sendRows(table.keyModel, rows)
+	getModel := func(row entry.Message) *target.Table {
+		switch {
+		case row.GetKind() != entry.MessageDelete:
+			return table.model
+		case entry.AppendTableIDs(make([]schema.TableID, 0, 1), row)[0] == protocol.InsertedKeyTableID:
+			return table.keyModel
+		default:
+			return table.pendingKeyModel
 		}
-		if err := w.sendRows(table.keyModel, rows[:keyCount]); err != nil {
-			return err
+	}
+	err := t.readRange(ctx, protocol.RangeRequest{KeyColumns: table.keyColumns, IsKeyed: true}, func(rows []entry.Message) (err error) {
+		for len(rows) > 0 && err == nil {
+			model, count := getModel(rows[0]), 1
+			for count < len(rows) && getModel(rows[count]) == model {
+				count++
+			}
+			if model == table.model {
+				t.Progress.addRows(table.source.Name, int64(count))
+			}
+			err, rows = w.sendRows(model, rows[:count]), rows[count:]
 		}
-		t.Progress.addRows(table.source.Name, int64(len(rows)-keyCount))
-		return w.sendRows(table.model, rows[keyCount:])
+		return err
 	})
 	if err != nil {
 		return err
@@ -78,14 +94,15 @@ func (t *tableTransfer) loadKeys(ctx context.Context, w *worker) error {
 func (r *Result) formatKeyedCopy(table *stagedTable, destination *target.Table) string {
 	refusal := "PERFORM " + target.GetRaiseSQL(failure.New(failure.CodeCopyRequired, "its changed rows cannot be merged by their keys").WithTable(table.source.Name)) + ";"
 	merge := target.KeyedMerge{CopyGenerator: table.newGenerator(destination), Rows: table.staging.GetTableName().Quote(), Keys: table.staging.GetPendingTableName().Quote()}
-	if !r.isMergeKeyed(table, destination) || !slices.Equal(destination.Key, table.subscriberTable.Key) {
+	// With unknown keys, the relay may not have sent the erased rows.
+	if table.hasUnknownKeys || !r.isMergeKeyed(table, destination) || !slices.Equal(destination.Key, table.subscriberTable.Key) {
 		return refusal
 	}
 	if table.destination == nil {
 		merge.Rows = merge.GetConversionSQL(merge.Rows + " staged")
 	}
 	return fmt.Sprintf("BEGIN %s IF EXISTS (%s) THEN %s END IF; EXCEPTION WHEN unique_violation OR exclusion_violation THEN %[3]s END;",
-		formatExecutions(destination, merge.ListKeyedMergeStatements(r.getMergeOptions(table, true))), merge.GetPendingQuery(), refusal)
+		formatExecutions(destination, merge.ListRewindStatements(table.staging.GetKeyTableName().Quote(), r.getMergeOptions(table, true))), merge.GetPendingQuery(), refusal)
 }
 
 // IsKeyed reports whether the named table has a keyed copy, which does not show that its other rows are intact.

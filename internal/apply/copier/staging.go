@@ -50,9 +50,10 @@ type stagedTable struct {
 	// fullMergeReason tells why the last attempt to start a preinstallation has omitted the table.
 	fullMergeReason string
 	// preinstalled is not nil if the current Copy entry has taken over work on the table. needsFullMerge then reports that all its keys are pending.
-	preinstalled   *preinstalledTable
-	needsFullMerge bool
-	isKeyed        bool // see rewind.go
+	preinstalled    *preinstalledTable
+	needsFullMerge  bool
+	isKeyed         bool          // see rewind.go
+	pendingKeyModel *target.Table // of a keyed copy
 	// isReplacement reports that the staging table has the definition of destination, and gets its indexes.
 	isReplacement bool
 	// isSuccessor reports that the subscriber's rows are from another table of the publisher. GetClaimSQL sets it.

@@ -77,3 +77,20 @@ func (c *Column) formatTextConversion(text string) string {
 	}
 	return "pg_catalog.concat(" + text + "::" + c.intermediateType + ")::" + c.baseType
 }
+
+// ListRewindStatements is ListKeyedMergeStatements for a table whose erased rows are saved already. insertedKeys, a table like Keys, has the keys that
+// the publisher has given to rows since. A stored row at another pending key is one that the publisher has updated or deleted, and needs no saving.
+func (m KeyedMerge) ListRewindStatements(insertedKeys string, options MergeOptions) []string {
+	inserted := m
+	inserted.Keys = insertedKeys
+	saving := inserted.formatScript(options, func(s keyedStatements) []string {
+		statements := s.Saver.ListReadStatements(s.Table, fmt.Sprintf("%s t WHERE %s AND %s AND NOT EXISTS (SELECT FROM %s WHERE %s AND %s OFFSET 0)", s.name,
+			s.formatPendingCondition("t"), s.formatUnreplacedCondition(), s.plainSource, s.formatKeyCondition("t", "s"), s.formatRowEquality()), SaveOverwritten)
+		for index := range statements {
+			statements[index] = useLookupsSQL + statements[index]
+		}
+		return statements
+	})
+	options.Replaced = ReplacedRows{isTruncated: true}
+	return append(saving, m.ListKeyedMergeStatements(options)...)
+}

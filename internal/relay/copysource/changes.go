@@ -158,7 +158,7 @@ func (r *rangeReader) sendChangedRows(ctx context.Context, keyColumns []int, isK
 func (r *rangeReader) readChangedKeys(ctx context.Context, extractor *keyExtractor, isKeyed bool, visit func(entry.Tuple) error) error {
 	visitMessage := extractor.newKeyVisitor(visit)
 	if isKeyed {
-		return r.readKeyedChanges(ctx, visitMessage)
+		return r.readKeyedChanges(ctx, extractor, visitMessage)
 	}
 	s := r.snapshot
 	return s.planner.readMissingKeys(ctx, r.table.staged.snapshot, s.Plan.Snapshot.End.LSN, s.state, extractor.table.Name,

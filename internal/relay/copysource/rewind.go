@@ -137,8 +137,8 @@ func (p *copyPlanner) listKeyedTables(ctx context.Context, targets []publication
 	return anchors, nil
 }
 
-// readKeyedChanges passes to visit the changes whose keys a keyed copy must read.
-func (r *rangeReader) readKeyedChanges(ctx context.Context, visit func(entry.Message) error) error {
+// readKeyedChanges passes to visit the changes whose keys a keyed copy must read, and sends the inserted keys.
+func (r *rangeReader) readKeyedChanges(ctx context.Context, extractor *keyExtractor, visit func(entry.Message) error) error {
 	s, name := r.snapshot, r.table.target.Table.Name
 	err := s.planner.readErasedChanges(ctx, r.table.erasedAnchor, []schema.TableName{name}, func(message entry.Message) error {
 		if kind := message.GetKind(); kind == entry.MessageBegin || kind == entry.MessageEnd {
@@ -151,8 +151,22 @@ func (r *rangeReader) readKeyedChanges(ctx context.Context, visit func(entry.Mes
 	} else if err != nil {
 		return err
 	}
+	var keys []string // of the current change
+	var output []byte
+	collectKeys := extractor.newKeyVisitor(func(key entry.Tuple) error {
+		keys = append(keys, string(key))
+		return nil
+	})
+	visitLaterChange := func(message entry.Message) error {
+		keys = keys[:0]
+		if err := cmp.Or(visit(message), collectKeys(message)); err != nil || message.GetKind() != entry.MessageInsert && (len(keys) < 2 || keys[0] == keys[1]) {
+			return err
+		}
+		output = entry.FinishMessage(append(entry.StartRow(output[:0], entry.MessageDelete, protocol.InsertedKeyTableID), keys[len(keys)-1]...), 0)
+		return r.output.Write(output)
+	}
 	err = s.planner.readMissingKeys(ctx, s.planner.newPositionSnapshot(), s.Plan.Snapshot.End.LSN, s.state, name,
-		func(messages []byte) error { return entry.ForEachMessage(messages, visit) })
+		func(messages []byte) error { return entry.ForEachMessage(messages, visitLaterChange) })
 	if errors.Is(err, publication.ErrMissingRows) || errors.Is(err, changelog.ErrBelowFloor) {
 		return errNotRefreshable
 	}
