@@ -204,18 +204,37 @@ func TestRewindRevertsInsertions(t *testing.T) {
 	waitForStatus(t, f.Relays[0], "no erased log", func(status *protocol.Status) bool { return len(status.Relay.ErasedRanges) == 0 })
 }
 
-// Each table needs a copy of all its rows for another reason.
+const codeExchangeSQL = "UPDATE shipment SET code = NULL WHERE id = 1; UPDATE shipment SET code = 'code 1' WHERE id = 2; UPDATE shipment SET code = 'code 2' WHERE id = 1"
+
+// The keyed merge fails, and the whole table's merge needs consent to fire the trigger.
+func TestRewindStopsForConsentToReinsertion(t *testing.T) {
+	t.Parallel()
+	f := startRewindFixture(t, 1, false)
+	f.whole.MustExec(t, `CREATE FUNCTION ignore() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TRIGGER audit AFTER DELETE ON shipment FOR EACH ROW EXECUTE FUNCTION ignore(); ALTER TABLE shipment ENABLE ALWAYS TRIGGER audit`)
+	f.eraseCommits(codeExchangeSQL)
+	f.whole.Applier.Kill()
+	f.MustRunCommand(t, "resync", "whole", "--rewind")
+	requireNoError(t, f.whole.Applier.Start())
+	requireContains(t, f.RequireState(t, "whole", "blocked").Error, "exchanged unique values")
+	f.MustRunCommand(t, "resync", "whole", "--table", "public.shipment")
+	f.finishRewind()
+	f.RequireConverged(t)
+	f.requireSavedRows("shipment", `erased (1,1,"code 2",0,); erased (2,0,"code 1",0,)`)
+}
+
+// The tables rate and untouched need a copy of all their rows. The exchanged codes of shipment do not.
 func TestRewindFallsBackToWholeTables(t *testing.T) {
 	t.Parallel()
 	f := startRewindFixture(t, 1, false)
-	f.whole.MustExec(t, "UPDATE shipment SET note = 'note' WHERE id = 1; UPDATE stop SET place = 'local' WHERE shipment = 99")
-	f.eraseCommits("UPDATE shipment SET code = NULL WHERE id = 1; UPDATE shipment SET code = 'code 1' WHERE id = 2; UPDATE shipment SET code = 'code 2' WHERE id = 1",
+	f.whole.MustExec(t, "UPDATE shipment SET note = 'note' WHERE id = 1; UPDATE shipment SET weight = -1 WHERE id = 99; UPDATE stop SET place = 'local' WHERE shipment = 99")
+	f.eraseCommits(codeExchangeSQL,
 		"UPDATE rate SET price = 0 WHERE id = 1", "INSERT INTO untouched VALUES (1)", "UPDATE untouched SET id = 1", "DELETE FROM stop WHERE shipment = 1")
 	f.execEach("ALTER TABLE rate RENAME price TO amount; ALTER TABLE rate ADD currency text DEFAULT 'EUR'", "TRUNCATE untouched; INSERT INTO untouched VALUES (2)")
 	f.MustRunCommand(t, "resync", "whole", "--rewind")
 	f.finishRewind()
-	f.requireText("local", "SELECT place FROM stop WHERE shipment = 99")
-	f.whole.MustExec(t, "UPDATE stop SET place = 'depot' WHERE shipment = 99")
+	f.requireText("-1 local", "SELECT weight || ' ' || place FROM shipment JOIN stop ON shipment = id WHERE id = 99")
+	f.whole.MustExec(t, "UPDATE shipment SET weight = 0 WHERE id = 99; UPDATE stop SET place = 'depot' WHERE shipment = 99")
 	f.RequireConverged(t)
 	f.requireSavedRows("shipment", `erased (1,1,"code 2",0,note); erased (2,0,"code 1",0,)`)
 	f.requireSavedRows("untouched", "erased (1)")

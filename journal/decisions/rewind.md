@@ -31,12 +31,15 @@ A row whose key an erased commit has assigned is deleted before the merge. A seq
 A table that publishes only inserts would have stopped too, with a remedy that removes its kept rows. If the erased commits have only inserted into a table, the applier now deletes those rows, and the table
 needs no copy. Without a key it deletes the newest of equal rows, and copies the table if one is missing.
 
+**Exchanged unique values.** The keyed merge of pending keys fails if two rows have exchanged a unique value. In the campaign, the accounts were therefore copied whole in 19 of 19 rewinds.
+A rewind now deletes and inserts such rows in one statement, with their subscriber-only values.
+
 **Erased DDL.** The first check passed the Schema messages to a filter, and looked for output. `ADD COLUMN` has none until its `AddedColumnValue` message. The check now also compares the targets.
 
 ## Tests
 
-The fault campaign rewinds each subscriber that has an erased commit. It kills the first command within 300 ms, and then disturbs the copy. Two runs with 24 failovers and restores rewound 26 subscribers without a violation.
-32 rewinds were refused, because of the workload's migrations, or because the fault had killed the only relay with the erased entries.
+The fault campaign rewinds each subscriber that has an erased commit. It kills the first command within 300 ms, and then disturbs the copy. Three runs with 30 failovers and restores rewound 45 subscribers without a violation.
+34 rewinds were refused, because of the workload's migrations, or because the fault had killed the only relay with the erased entries.
 
 In one run on a busy machine, the command took 1.4 s for 250,000 erased rows in three tables with 4 million rows, and the applier 29 s with 133,000 later changes. The relay used 232 MiB, and the applier 176 MiB, including the load of those tables.
 

@@ -84,13 +84,28 @@ func (m KeyedMerge) ListRewindStatements(insertedKeys string, options MergeOptio
 	inserted := m
 	inserted.Keys = insertedKeys
 	saving := inserted.formatScript(options, func(s keyedStatements) []string {
-		statements := s.Saver.ListReadStatements(s.Table, fmt.Sprintf("%s t WHERE %s AND %s AND NOT EXISTS (SELECT FROM %s WHERE %s AND %s OFFSET 0)", s.name,
-			s.formatPendingCondition("t"), s.formatUnreplacedCondition(), s.plainSource, s.formatKeyCondition("t", "s"), s.formatRowEquality()), SaveOverwritten)
-		for index := range statements {
-			statements[index] = useLookupsSQL + statements[index]
-		}
-		return statements
+		return forceLookups(s.Saver.ListReadStatements(s.Table, fmt.Sprintf("%s t WHERE %s AND %s AND NOT EXISTS (SELECT FROM %s WHERE %s AND %s OFFSET 0)", s.name,
+			s.formatPendingCondition("t"), s.formatUnreplacedCondition(), s.plainSource, s.formatKeyCondition("t", "s"), s.formatRowEquality()), SaveOverwritten))
 	})
 	options.Replaced = ReplacedRows{isTruncated: true}
-	return append(saving, m.ListKeyedMergeStatements(options)...)
+	// The triggers would take a reinsertion for the deletion of a row and the insertion of another.
+	if _, fixed := newMerge(m.CopyGenerator, "", options).splitColumns(true); !m.HasOtherUniqueIndex && fixed == nil || m.triggerKinds&(Insert|Delete) != 0 {
+		return append(saving, m.ListKeyedMergeStatements(options)...)
+	}
+	return append(saving, m.formatScript(options, keyedStatements.listReinsertingStatements)...)
+}
+
+// listReinsertingStatements is a keyed merge that deletes and inserts the rows whose unique or identity values differ, with their unpublished values.
+func (s keyedStatements) listReinsertingStatements() []string {
+	isPaired := s.formatKeyCondition("t", "s") + " AND " + s.formatPendingCondition("t")
+	values := []string{"s.*"}
+	for index, name := range s.unpublishedColumns {
+		values = append(values, fmt.Sprintf("t.%s AS local_%d", name, index))
+	}
+	// Counting completes the DELETE before the first INSERT.
+	reinsertion := fmt.Sprintf(`WITH removed AS (DELETE FROM %s t USING %s WHERE %s AND NOT %s RETURNING %s)
+		%s SELECT * FROM removed WHERE (SELECT pg_catalog.count(*) FROM removed) > 0`,
+		s.name, s.source, isPaired, s.formatRowEquality(), strings.Join(values, ", "), s.getInsertPrefix(s.unpublishedColumns...))
+	return append(s.listKeyedRemovals(), s.confineLookups(s.buildUpdate(isPaired, false)), s.confineLookups(reinsertion),
+		s.buildInsertion(s.formatPendingCondition("s")), s.buildReduction())
 }

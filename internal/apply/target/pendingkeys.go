@@ -248,14 +248,24 @@ func (m KeyedMerge) ListOwnRowDeletions(deletesAll bool) []string {
 // It leaves a key pending if an identity column differs, and fails with a unique violation if rows have exchanged unique values.
 func (m KeyedMerge) ListKeyedMergeStatements(options MergeOptions) []string {
 	return m.formatScript(options, func(s keyedStatements) []string {
-		isSameKey, isPending := s.formatKeyCondition("t", "s"), s.formatPendingCondition("t")
-		statements := append(s.listOverwriteStatements(isSameKey+" AND "+isPending), s.Saver.ListWriteStatements(s.Table, fmt.Sprintf(
-			"DELETE FROM %s t WHERE %s AND NOT EXISTS (SELECT FROM %s WHERE %s OFFSET 0) RETURNING %s", s.name, isPending, s.source, isSameKey, s.formatDeletedRowText()), SaveDeleted)...)
-		for index := range statements {
-			statements[index] = useLookupsSQL + statements[index]
-		}
-		return append(statements, s.confineLookups(s.buildUpdate(isSameKey+" AND "+isPending, true)), s.buildInsertion(s.formatPendingCondition("s")), s.buildReduction())
+		isPaired := s.formatKeyCondition("t", "s") + " AND " + s.formatPendingCondition("t")
+		return append(s.listKeyedRemovals(), s.confineLookups(s.buildUpdate(isPaired, true)), s.buildInsertion(s.formatPendingCondition("s")), s.buildReduction())
 	})
+}
+
+// listKeyedRemovals saves the rows that lose a value, and deletes those that have no staged row.
+func (s keyedStatements) listKeyedRemovals() []string {
+	isSameKey, isPending := s.formatKeyCondition("t", "s"), s.formatPendingCondition("t")
+	return forceLookups(append(s.listOverwriteStatements(isSameKey+" AND "+isPending), s.Saver.ListWriteStatements(s.Table, fmt.Sprintf(
+		"DELETE FROM %s t WHERE %s AND NOT EXISTS (SELECT FROM %s WHERE %s OFFSET 0) RETURNING %s", s.name, isPending, s.source, isSameKey, s.formatDeletedRowText()), SaveDeleted)...))
+}
+
+// forceLookups modifies and returns statements.
+func forceLookups(statements []string) []string {
+	for index := range statements {
+		statements[index] = useLookupsSQL + statements[index]
+	}
+	return statements
 }
 
 // GetFileListSQL returns a query whose result changes when the table or a partition is truncated, rewritten, attached or detached.
