@@ -38,7 +38,7 @@ A rewind now deletes and inserts such rows in one statement, with their subscrib
 
 ## Tests
 
-The fault campaign rewinds each subscriber that has an erased commit. It kills the first command within 300 ms, and then disturbs the copy. Three runs with 30 failovers and restores rewound 45 subscribers without a violation.
+The fault campaign rewinds each subscriber that has an erased commit. It kills the first command within 300 ms, and then disturbs the copy. Four runs with 35 failovers and restores rewound 62 subscribers without a violation.
 34 rewinds were refused, because of the workload's migrations, or because the fault had killed the only relay with the erased entries.
 
 In one run on a busy machine, the command took 1.4 s for 250,000 erased rows in three tables with 4 million rows, and the applier 29 s with 133,000 later changes. The relay used 232 MiB, and the applier 176 MiB, including the load of those tables.
