@@ -9,8 +9,10 @@ import (
 
 // StoreRewind is ReplaceState after order.State.Rewind. It returns the GIDs of the erased prepared transactions, which it rolls back.
 func (s *Store) StoreRewind(ctx context.Context, state *order.State) (gids []string, err error) {
-	// Both changes are harmless for a subscription that stays lost. The later LSNs will identify other entries.
-	_, err = s.Conn.Exec(ctx, `WITH copies AS (UPDATE pgfanout.table_positions SET copy_lsn = $2 WHERE subscription_id = $1 AND copy_lsn > $2)
+	// These changes are harmless for a subscription that stays lost. The later LSNs will identify other entries.
+	// The erased transactions may have changed the keys of moved rows, so the next copy saves those rows.
+	_, err = s.Conn.Exec(ctx, `WITH copies AS (UPDATE pgfanout.table_positions SET copy_lsn = $2 WHERE subscription_id = $1 AND copy_lsn > $2),
+		moved AS (UPDATE pgfanout.moved_rows SET key = '{}' WHERE subscription_id = $1)
 		UPDATE pgfanout.subscriptions SET stop_lsn = NULL, stop_error = NULL WHERE id = $1`, s.ID, int64(state.Position.LSN))
 	if err == nil {
 		err = s.ReplaceState(ctx, state)
