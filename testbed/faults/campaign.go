@@ -108,6 +108,7 @@ type campaign struct {
 	// Only a round's scenario writes these fields.
 	mayBeLost      []bool           // by subscriber index
 	permittedStops []*regexp.Regexp // by subscriber index; each is nil or matches the cause
+	isRewound      []bool           // by subscriber index
 	corruptPaths   []string
 	erasure        *erasure // nil unless only erased commits may lose a slot
 
@@ -163,6 +164,7 @@ func (c *campaign) recoverAfterFailure(ctx context.Context) bool {
 	}
 	c.logf("the campaign has failed; restarting the daemons to check the final state")
 	c.setRateDivisor(10)
+	c.isRewound = make([]bool, len(c.Subscribers))
 	c.permittedStops = slices.Repeat([]*regexp.Regexp{regexp.MustCompile("")}, len(c.Subscribers))
 	err := errors.Join(c.startDaemons(false), c.requireRecovery(ctx))
 	if err != nil {
@@ -224,6 +226,7 @@ func (c *campaign) runRounds(ctx context.Context, random *rand.Rand) error {
 func (c *campaign) runRound(ctx context.Context, random *rand.Rand, faults, scenarios []injection) error {
 	c.mayBeLost = make([]bool, len(c.Subscribers))
 	c.permittedStops = make([]*regexp.Regexp, len(c.Subscribers))
+	c.isRewound = make([]bool, len(c.Subscribers))
 	defer c.recorder.EndErasure()
 	if len(c.Relays) == 1 {
 		c.permitLossAfterCorruption()

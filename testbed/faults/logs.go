@@ -72,6 +72,9 @@ func (c *campaign) isStopPermitted(index int, state, cause string) bool {
 	if state == "lost" {
 		return c.mayBeLost[index]
 	}
+	if c.isRewound[index] && keptRowsStopPattern.MatchString(cause) {
+		return true
+	}
 	return c.permittedStops[index] != nil && c.permittedStops[index].MatchString(cause)
 }
 

@@ -171,6 +171,10 @@ func (c *campaign) requireRecovery(ctx context.Context) error {
 			if isStopped && !c.isStopPermitted(index, subscription.State, subscription.Error) {
 				return fmt.Errorf("%w: %s stopped without cause: %+v", errFatal, subscriber.Name, subscription)
 			}
+			if isStopped && keptRowsStopPattern.MatchString(subscription.Error) {
+				c.countEffect("rewind needed the consent to remove kept rows")
+				err = errors.Join(err, c.tryCommand(ctx, "resync", subscriber.Name, "--table", "history.event"))
+			}
 			if subscription.State == "lost" || !subscriber.Applier.IsRunning() {
 				err = errors.Join(err, c.handleLoss(ctx, rewinder, index, subscription))
 			} else if subscription.State != "streaming" || subscription.ConfirmedLSN < lsn || !c.recorder.HasReached(index, id) {
