@@ -141,6 +141,7 @@ func (c *client) prepare(ctx context.Context, id int, p plan, transaction Transa
 	transaction.IsCommitSent = p.shouldCommit && transaction.PrepareOutcome == coordinator.OutcomeAcknowledged
 	pending := pendingVerdict{id: id, transaction: transaction, dueTime: time.Now().Add(p.verdictDelay)}
 	if p.verdictDelay == 0 || len(c.delayed) == maxDelayedCount {
+		defer c.recorder.twoPhaseMutex.RUnlock()
 		return c.deliverVerdict(ctx, pending)
 	}
 	c.delayed = append(c.delayed, pending)
@@ -153,6 +154,7 @@ func (c *client) deliverVerdicts(ctx context.Context, now time.Time) (err error)
 		if err != nil || pending.dueTime.After(now) {
 			return false
 		}
+		defer c.recorder.twoPhaseMutex.RUnlock()
 		err = c.deliverVerdict(ctx, pending)
 		return true
 	})
@@ -163,7 +165,6 @@ func (c *client) deliverVerdicts(ctx context.Context, now time.Time) (err error)
 // The checker allows one commit for each transaction, so a COMMIT PREPARED that may have been executed and
 // erased is followed by ROLLBACK PREPARED.
 func (c *client) deliverVerdict(ctx context.Context, pending pendingVerdict) error {
-	defer c.recorder.twoPhaseMutex.RUnlock()
 	transaction := pending.transaction
 	command := "ROLLBACK"
 	if transaction.IsCommitSent {
