@@ -105,7 +105,7 @@ func (p *replicator) bootstrapUpgrade(ctx context.Context, primary hosts.Primary
 		return err
 	}
 	prologue, changedTables := majorupgrade.BuildPrologue(shutdown, p.store.GetLog().GetState(), loaded, evidence, pg.NewTimestamp(time.Now()))
-	if err := p.loseSlotsBeyond(ctx, shutdown.LSN); err != nil {
+	if err := p.loseSlotsBeyond(ctx, shutdown); err != nil {
 		return err
 	}
 	if err := errors.Join(p.completeClaim(ctx, claim, ""), p.discardToastValues(primary, shutdown.LSN)); err != nil {
@@ -125,7 +125,7 @@ const maxLoggedTableCount = 20
 
 // loseSlotsBeyond marks the slots as lost that have passed the shutdown. They have done so in the log of an earlier bootstrap, which no relay has any longer,
 // and would skip the entry that requires the copies of the tables that have changed since. checkPosition finds the subscribers that are ahead of their slots.
-func (p *replicator) loseSlotsBeyond(ctx context.Context, shutdownLSN pg.LSN) error {
+func (p *replicator) loseSlotsBeyond(ctx context.Context, shutdown pg.Shutdown) error {
 	const reason = "the only relay that had followed the upgraded publisher has lost its data"
 	slots, err := p.slots.ReadSlots(ctx)
 	for _, listed := range slots {
@@ -133,8 +133,10 @@ func (p *replicator) loseSlotsBeyond(ctx context.Context, shutdownLSN pg.LSN) er
 			break
 		}
 		_, err = p.slots.Update(ctx, listed.Name, func(current slot.Slot) (slot.Slot, error) {
-			if current.IsRetainingLog() && max(current.RestartLSN, current.ConfirmedLSN, current.FindSwitchEndLSN(math.MaxInt64)) > shutdownLSN {
-				current = current.MarkLost(reason, shutdownLSN)
+			lsn := max(current.RestartLSN, current.ConfirmedLSN, current.FindSwitchEndLSN(math.MaxInt64))
+			// A consumer can be ahead of its confirmed position, but not of its timeline.
+			if current.IsRetainingLog() && (lsn > shutdown.LSN || current.Consumer.Timeline > shutdown.Incarnation.Timeline) {
+				current = current.MarkLost(reason, shutdown.LSN)
 			}
 			return current, nil
 		})

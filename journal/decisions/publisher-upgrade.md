@@ -61,7 +61,7 @@ a standby that is stopped first or left running, a promoted old standby, and the
 | Defect | Cause | Fix |
 |---|---|---|
 | `confirm` failed in five of five attempts with a synchronous standby under load. | The receiver has 22 buffers, and each small message occupies one. With `archive_mode`, the shutdown also pads a segment of 16 MiB. The relay took full buffers for a hang, and disconnected. | The withheld WAL is copied out of the buffers, up to a limit in bytes. |
-| **Subscribers silently lacked rows** after the first relay on the new cluster had lost its disk, before a peer had copied it. | The peer bootstrapped again, and put the entry that requires the copies at the shutdown. The slots had passed that position in the first log, so no check read it. | A bootstrap first marks the slots beyond the shutdown as lost. The existing check of a position moves back a subscriber that is ahead of its slot. |
+| **Subscribers silently lacked rows** after the first relay on the new cluster had lost its disk, before a peer had copied it. | The peer bootstrapped again, and put the entry that requires the copies at the shutdown. The slots had passed that position in the first log, so no check read it. | A bootstrap first marks the slots beyond the shutdown as lost, and those of consumers that have entered the new timeline. The existing check of a position moves back a subscriber that is ahead of its slot. |
 | Restoring the first segments into `pg_wal` did not help. | The walsender compares with the last removed segment in shared memory, whatever files exist. | The remedy now restarts the server first, and has a test. |
 | Any automatic copy of a table with an unpublished generated column stopped for a confirmation. | Equal SQL text overrode the recorded digest only in a `resync`, or after the table had left the slice. | It does so in every copy. |
 
@@ -74,4 +74,3 @@ Moving the slots back to the shutdown would have kept more of them. It was not b
 - `finish` does not read the first WAL through `restore_command`.
 - An unchanged pending copy is discarded, because its snapshot is of another timeline.
 - A subscriber that needs a TOAST value from the publisher is `blocked` until `finish`, although it continues by itself.
-- After a second bootstrap, a consumer whose stored position precedes the shutdown can request a later one, and is not stopped.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"pgfanout/testbed/oracle"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -287,14 +288,29 @@ func TestSecondBootstrapSkipsNoWrite(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 17, 2)
 	analytics, depot := f.GetSubscriber("analytics"), f.GetSubscriber("depot")
+	consumer, err := f.AddConsumer(t.Context(), "reports", "north")
+	topology.RequireNoError(t, errors.Join(err, f.WriteConfig()))
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		_, err := topology.QueryValue[string](ctx, consumer.GetDSN(), "SELECT lsn::text FROM pg_create_logical_replication_slot('reports', 'pgoutput')")
+		return err
+	}))
 	f.shutDown()
 	f.Relays[1].Kill()
 	f.upgradeCluster()
 	f.runStep("finish")
+	// This client confirms nothing.
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		client, err := oracle.ConnectClient(ctx, consumer.GetDSN())
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return client.StartStream(ctx, "reports", 0, "proto_version '1'", "publication_names 'north'")
+	}))
 	endLSN := f.Publisher.MustQueryText(t, "SELECT pg_logical_emit_message(true, 'test', '')::text")
 	f.MustRunCommand(t, "wait", "--timeout", "90s")
 	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
-		_, err := topology.QueryValue[bool](ctx, f.Publisher.GetDSN(), "SELECT true FROM pgfanout.slots HAVING min(confirmed_lsn) >= $1::text::pg_lsn", endLSN)
+		_, err := topology.QueryValue[bool](ctx, f.Publisher.GetDSN(), "SELECT true FROM pgfanout.slots WHERE name IN ('analytics', 'depot') HAVING min(confirmed_lsn) >= $1::text::pg_lsn", endLSN)
 		return err
 	}))
 
@@ -306,6 +322,9 @@ func TestSecondBootstrapSkipsNoWrite(t *testing.T) {
 	f.waitForRelays("streaming", "")
 	f.RequireConverged(t, depot)
 	f.RequireState(t, analytics.Name, "lost")
+	if actual := f.Publisher.MustQueryText(t, "SELECT state FROM pgfanout.slots WHERE name LIKE '%reports%'"); actual != "lost" {
+		t.Errorf("state of the consumer's slot: expected lost, actual %s", actual)
+	}
 	analytics.Applier.Kill()
 	f.MustRunCommand(t, "resync", analytics.Name)
 	topology.RequireNoError(t, analytics.Applier.Start())
