@@ -36,7 +36,7 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 | Copies | [Pending keys](decisions/pending-keys.md) for added tables, widened filters and `resync --table`, also with keys that are inserted again; [narrower filters and rows that move](decisions/changed-filters.md); `repair --key` and `--conflict` | **The pause of 2 s at 20 million rows is not shown:** the last run had 3.1 to 4.3 s, and the two changes that followed [its profile](decisions/pending-keys.md#the-profile-of-that-pause) are not measured at that size. A narrower filter pauses for its `DELETE`, about 20 s at that size. A unique index without the filter's columns can still roll back the early insertion. Behind 10 million pending rows, `repair --key` takes about 7 s instead of 2 s. |
 | First copy | [Swaps](decisions/first-copy-in-production.md) beside a standby, and with foreign keys, triggers, policies, views and partitions; [`copy_dsn`](decisions/copies-from-a-standby.md) | **One table with a sequential key reaches 3.9 times built-in instead of 5, and a copy below about 600,000 rows is slower than built-in.** A table that is published through its root, a materialized view, an owner's function or more than 200 tables still send all tables through one backend. A copy that has lost its standby does not return to it. |
 | Rewind and changed publications | [`resync --rewind`](decisions/rewind.md), [a change of `publications`](decisions/publication-switch.md) | A rewind refuses after an erased schema change in the slice, and if every relay with the subscriber's last transaction was killed before it synced. Neither feature has a benchmark, or has run beside `upgrade-publisher`. Each file lists its limits. |
-| Failures | Standby appliers, asynchronous standbys, `restore_command`, `wait_for_lsn`, rolling upgrades, [`upgrade-publisher`](decisions/publisher-upgrade.md#what-remains), the topology with Patroni | `upgrade-publisher` has not run under the history checker, or under Patroni. The Patroni tests are not part of CI. The alerts for standby appliers, standbys and unfinished upgrades have not been seen to fire. |
+| Failures | Standby appliers, asynchronous standbys, `restore_command`, `wait_for_lsn`, rolling upgrades, [`upgrade-publisher`](decisions/publisher-upgrade.md#what-remains), the topology with Patroni | `upgrade-publisher` has not run under Patroni. No test reaches its limit of 256 MiB of withheld WAL. The Patroni tests are not part of CI. The alerts for standby appliers, standbys and unfinished upgrades have not been seen to fire. |
 | Many subscriptions | 1,000 appliers at 40,000 txn/s on 32 cores, 200 appliers in one process, idle appliers, a parallel scan of backlogs, routing by constants, a queue of first copies, `[subscription_defaults]`, `resync --lost`, the summary of `status`, a dashboard | An idle subscription last measured 0.12% of a core and 2.9 txn/s, against targets of 0.1% and 1; [a loop that caused part of it](decisions/fleet-start-and-idle-cost.md#results) has ended since. An applier is not idle while the publisher writes outside its slice, or with a standby. A small slice passes a backlog 8.7 times as fast as in 0.4.0, against a target of 10. The figures of the fleet are from single runs. The Dockerfile has not been built. |
 | pgoutput | The server, with real clients; [messages, origins, row LSNs and slots in SQL](decisions/pgoutput-annotations.md) | No change-data-capture tool has been run. A logical message has at most 1 MiB. Replica identity `n` is sent as `d`. `pg_logical_slot_get_binary_changes` is absent. The cost of sending empty PREPAREs is not measured. |
 | Structure | [The applier's packages](decisions/apply-packages.md), `relay/copysource`, the renames | Type compatibility and the readers of the subscriber's catalog [still exist several times](decisions/apply-packages.md#what-remains). |

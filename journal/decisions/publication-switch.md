@@ -25,6 +25,12 @@ Only the chosen options were built.
 
 `pg.Snapshot.HasEnded` compared the XIDs below 3 like normal ones. The entry of a switch, and that of a relay's upgrade, would have counted as running on a publisher beyond XID 2^31. No test had reached that.
 
+## Independent test
+
+A script changed among nine lists of publications for 15 minutes, up to three times between two comparisons, under `pgbench` with two-phase commits and TOAST rows that cross a filter. It killed the applier, the relays or the subscriber
+after most changes. For 10 of those minutes, transactions that wrote every table stayed prepared across the changes. Single runs covered a missing publication, a rejected change that was withdrawn, a backlog before a new publication,
+and a change during a major upgrade. No comparison differed, and no subscription stopped without cause.
+
 ## Limits
 
 - A failover that erases an applied switch loses the slot, and `resync --rewind` refuses. The relay waits up to a second for its log to have the slot's write, so that needs a standby for which it does not wait.

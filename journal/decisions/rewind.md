@@ -43,6 +43,10 @@ The fault campaign rewinds each subscriber that has an erased commit. It kills t
 
 In one run on a busy machine, the command took 1.4 s for 250,000 erased rows in three tables with 4 million rows, and the applier 29 s with 133,000 later changes. The relay used 232 MiB, and the applier 176 MiB, including the load of those tables.
 
+An independent test ran 16 asynchronous failovers under `pgbench`, with TLS, the manual's roles, an ordinary owner and TOAST rows that cross a filter. Eight followed a major upgrade. The others had erased verdicts and
+PREPAREs, a second failover before or after the command, or killed relays. Both subscribers then equaled their slices, and kept their subscriber-only values. Campaigns with one seed stopped three times at a subscriber
+with `removed_partitions = "keep"`. Those are the stops of any pending copy of such a table, and the printed `resync --table` resolved one that a script provoked. The runbook now names them, and the campaign runs the remedy.
+
 ## Limits
 
 - An erased schema change in the slice, also a new partition, needs a full `resync`.

@@ -14,8 +14,9 @@ const maxRewindCommandDuration = 300 * time.Millisecond
 var rewindRefusalPattern = regexp.MustCompile("changed the schema or the publications|does not have the subscriber's last transaction|" +
 	"the change log starts at|slot was dropped or replaced|has not finished its initial copy")
 
-// keptRowsStopPattern matches the documented stop of a rewind that must copy the whole of a table with kept rows.
-var keptRowsStopPattern = regexp.MustCompile(`table history\.event: it is not copied automatically`)
+// keptRowsStopPattern matches the documented stops of a rewind that must copy the whole of a table with kept rows, or whose table has lost a partition.
+var keptRowsStopPattern = regexp.MustCompile(`table history\.event: (it is not copied automatically|` +
+	`.*keeps the rows of a partition that was removed meanwhile|rows that the subscriber would keep were inserted)`)
 
 // rewindSubscriber repairs a loss with `resync --rewind`, and disturbs the command and the copy. It returns false if the command refuses.
 func (a *actor) rewindSubscriber(index int) (isRewound bool, err error) {
