@@ -37,7 +37,7 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 | First copy | [Swaps](decisions/first-copy-in-production.md) beside a standby, and with foreign keys, triggers, policies, views and partitions; [`copy_dsn`](decisions/copies-from-a-standby.md) | **One table with a sequential key reaches 3.9 times built-in instead of 5, and a copy below about 600,000 rows is slower than built-in.** A table that is published through its root, a materialized view, an owner's function or more than 200 tables still send all tables through one backend. A copy that has lost its standby does not return to it. |
 | Rewind and changed publications | [`resync --rewind`](decisions/rewind.md), [a change of `publications`](decisions/publication-switch.md) | A rewind refuses after an erased schema change in the slice, and if every relay with the subscriber's last transaction was killed before it synced. Neither feature has a benchmark, or has run beside `upgrade-publisher`. Each file lists its limits. |
 | Failures | Standby appliers, asynchronous standbys, `restore_command`, `wait_for_lsn`, rolling upgrades, [`upgrade-publisher`](decisions/publisher-upgrade.md#what-remains), the topology with Patroni | `upgrade-publisher` has not run under Patroni. No test reaches its limit of 256 MiB of withheld WAL. The Patroni tests are not part of CI. The alerts for standby appliers, standbys and unfinished upgrades have not been seen to fire. |
-| Many subscriptions | 1,000 appliers at 40,000 txn/s on 32 cores, 200 appliers in one process, idle appliers, a parallel scan of backlogs, routing by constants, a queue of first copies, `[subscription_defaults]`, `resync --lost`, the summary of `status`, a dashboard | An idle subscription last measured 0.12% of a core and 2.9 txn/s, against targets of 0.1% and 1; [a loop that caused part of it](decisions/fleet-start-and-idle-cost.md#results) has ended since. An applier is not idle while the publisher writes outside its slice, or with a standby. A small slice passes a backlog 8.7 times as fast as in 0.4.0, against a target of 10. The figures of the fleet are from single runs. The Dockerfile has not been built. |
+| Many subscriptions | 1,000 appliers at 40,000 txn/s on 32 cores, 200 appliers in one process, idle appliers, a parallel scan of backlogs, routing by constants, a queue of first copies, `[subscription_defaults]`, `resync --lost`, the summary of `status`, a dashboard | An idle subscription last measured 0.12% of a core and 2.9 txn/s, against targets of 0.1% and 1; [a loop that caused part of it](decisions/fleet-start-and-idle-cost.md#results) has ended since, but each isolated WAL record of the publisher still costs about 40 transactions. An applier is not idle while the publisher writes outside its slice, or with a standby. A small slice passes a backlog 8.7 times as fast as in 0.4.0, against a target of 10. The figures of the fleet are from single runs. The Dockerfile has not been built. |
 | pgoutput | The server, with real clients; [messages, origins, row LSNs and slots in SQL](decisions/pgoutput-annotations.md) | No change-data-capture tool has been run. A logical message has at most 1 MiB. Replica identity `n` is sent as `d`. `pg_logical_slot_get_binary_changes` is absent. The cost of sending empty PREPAREs is not measured. |
 | Structure | [The applier's packages](decisions/apply-packages.md), `relay/copysource`, the renames | Type compatibility and the readers of the subscriber's catalog [still exist several times](decisions/apply-packages.md#what-remains). |
 | Manual | README, known issues, P3, `scale.md`, `schema-changes.md`, the changelog of 0.2.0 to 0.4.0 | The entries of 0.5.0, and the final check of the whole system. |

@@ -78,6 +78,10 @@ The second run still had 2.9 transactions a second on an idle subscriber. The wr
 showed a loop with a period of one minute: autovacuum analyzes `pgfanout.slots`, that commit advances every slot, and those updates exceed the threshold for the next ANALYZE.
 Each step also moves the position of every applier. Relays now disable automatic ANALYZE for that table.
 
+In a trace of seven minutes after that change, with 100 subscriptions on a busy machine, the slots were not written after the third minute. A subscriber had 0.35 transactions a second
+during two minutes without WAL. The mean was still 1.6, because each isolated record of the publisher, as of a checkpoint or of autovacuum, costs about 40 transactions:
+the position is stored, and the applier stays active until the next heartbeat. Making such an advance cheaper than other activity is the next step.
+
 ## Not done
 
 - While the publisher writes outside a slice, its applier stores the position up to ten times a second, and is not idle. Storing it less often would show as lag,
