@@ -108,7 +108,7 @@ Two unsafe variants give upper bounds. Without any check around the executor the
 
 The simulation switches between groups and single PREPAREs, and its keys survive restarts. The differential test of the planner uses reported TIDs, which its rejected batches leave stale.
 Two fault campaigns ran a build with thresholds low enough to use every change: 63 faults on PostgreSQL 18 before change 4, and 14 on a PostgreSQL 15 subscriber after it. Neither had a violation.
-The first failed its count of trigger calls, as did an ordinary build, because that check misidentified a copy. A third campaign stopped in a `resync --rewind` after 7 faults and then reported violations, which were not analyzed here; the run with 14 faults omitted the faults that erase commits.
+The first failed its count of trigger calls, as did an ordinary build, because that check misidentified a copy. A third campaign aborted after 7 faults at a documented stop of `resync --rewind`. By its record, the 40 violations that it then reported follow from that abort; its final tables were not compared. The run with 14 faults omitted the faults that erase commits.
 Removing the check of the key or of the table's end from a hinted lookup fails `TestHotRowsAreFoundByTID`.
 
 While the 5,000 were being released for a `LOCK TABLE`, its backend crashed in PostgreSQL 18.6. By reading, the deadlock detector sizes `visitedProcs` for `MaxBackends`, but also visits prepared transactions. The manual has the precaution.
