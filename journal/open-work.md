@@ -19,13 +19,13 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 
 - **With 5,000 transactions in doubt, 16 cores are no faster than 8**, against a target of 120,000 txn/s. [Transactions in doubt](decisions/transactions-in-doubt.md) has the serial chain that limits the rate, and three unbuilt ideas.
   No paced run with overlapping generations has used the new hints. While only prepared transactions have written an empty table, each still spends 1 to 2 ms in `record_written_leaves`.
-- Before statements shared an executor call, freight's catch-up had fallen from 109,000 txn/s at 10f5c061 to 89,000, and the median lag at light load had risen from 1.37 to 2.30 ms.
-  That change alone gained 20% (73,974 to 88,540 txn/s, with overlapping ranges) and lowered the lag from 2.38 to 1.47 ms, in another run. The present code has not been compared with 10f5c061, and the README and `docs/performance.md` predate the change.
+- The suite `sample` reaches 2.7x of built-in replication on tmpfs, against a target of 4x. `chat` is 17% slower than at 10f5c061; the other suites have not been compared since the [executor's parameters](decisions/executor-calls.md#parameters) changed.
+- The lag at light load is 0.7 ms above that of built-in replication, against a target of 0.3 ms.
 - The relay reads `COPY` at 1.7 times the publisher's rate, against a target of 2. That is two thirds of its [CPU roofline](decisions/parallel-conversion.md#runs-of-rows-and-a-faster-codec).
 - Small commits wait 7.5 s behind an `UPDATE` of 2 GB, against a target of 2 s. Of [the statements that were tried](decisions/large-transactions.md#an-update), only one for a constant value comes near, and it is not built.
   A large transaction with DDL, a trigger or many small subtransactions has no preview, and a publisher's `COPY` has not been measured as the large transaction.
-- Not started: subscriber triggers on an owner's table, unique and exclusion constraints, the start of a catch-up, thousands of tables, and cold data.
-  `cold-data` has run only at a small scale.
+- In single runs on a busy machine, these are below 1x: a [trigger](decisions/batched-triggers.md) without a proof (0.15x), one that needs a statement for each change (0.6x), `summary_table` (0.85x), `tables_2500` (0.6x),
+  exchanged unique values, and chained PREPAREs on hot rows. [The remaining gaps](decisions/row-path-gaps.md) has the profiles, also of exclusion constraints, the start of a session and cold data. No independent test has covered the proofs of triggers.
 - The relay still polls the standbys every 2 ms. Bursts showed no gain on a busy machine, and were reverted.
 - `default.pgo` predates parallel conversion and executor calls.
 

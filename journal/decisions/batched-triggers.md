@@ -39,6 +39,8 @@ Audit triggers on several tables of one transaction still need a statement at ea
 
 ## Gain
 
+In three alternating runs against 10f5c061, `subscriber_timestamps` rose from 4,062 to 61,157 txn/s, and `subscriber_audit` from 3,487 to 30,405. The gain of `row_local_triggers` was not measured.
+
 Single runs on a busy machine, of 30,000 transactions. The figures are the CPU time of the subscriber's backends in ms, and include the start.
 
 | Workload of the suite `triggers` | Batched | ... and tables without code share the call, with one planner mode | Built-in, in the two series |
