@@ -8,7 +8,6 @@
 |---|---|
 | Before PostgreSQL 15.20, 16.16, 17.12 and 18.7, the owner of a schema renames it just as a `TRUNCATE`, DDL, a copy or `repair` starts, and the applier's role is no superuser | A known issue without a script. PostgreSQL offers that role no lock; see [name guards](decisions/name-guards.md#what-remains), which also lists three narrower races, by reading. |
 | A first or added-table copy is visible for 0.1 to 0.7 s without the GID of a transaction in doubt that updates copied rows or fires triggers | A documented limit, with [a proof](bugs/gid-absent-after-copy.md) that the copy must precede that PREPARE. |
-| Code of an owner replaces a prepared statement and then fails, in an executor call whose error the applier or a command ignores | Fixed for `query_as_owner` and the sequences. The other callers [were not audited](decisions/confinement-roles.md#errors-that-the-applier-ignores). |
 | With `track_commit_timestamp = off`, an archive mixes in a clone's segments, and both changes of server fall on the end of a full segment at equal LSNs | Undetectable; `check` warns of the setting. See [the WAL archive](decisions/wal-archive.md). |
 | While an unlogged or foreign partition has rows of the slice, the state and its metric stay `streaming`, and `wait --lsn` succeeds | `wait`, `status` and `verify` exit with 7. |
 | A pgoutput client that starts at `0/0` gets no warning if its relay dies during an asynchronous failover | See [the pgoutput server](decisions/pgoutput-server.md). |

@@ -105,4 +105,11 @@ The owner of a schema is no controlling role. [Name guards](name-guards.md) keep
 
 No rollback undoes `PREPARE`. `leave_executor` raised an error for a replaced statement, but `probe_rows` and `query_as_owner` ignored that error, and code that raised its own
 error skipped the check. The monitor's connection then kept the owner's statement under one of its names. `TestProbeLeavesNoStatementOfAnOwner` showed the remaining statement in both cases.
-`query_as_owner` now deallocates such statements after any error, and so do the confined queries of `sequences`. The other callers of an executor were not audited for errors that they ignore.
+
+An audit then found the same pattern in DDL that ignores a missing privilege, and in five PL/pgSQL handlers. Two rules now cover all callers:
+
+- An error that reaches the client marks the connection, which looks for such statements before its next query and closes if it finds one (`sqlconn/replacedstatements.go`).
+  A pipeline ends at any error anyway. This replaced the special case in `sequences`.
+- A handler that catches an executor's error on the server calls `deallocate_replaced_statements`. No test provokes the five handlers of copies with such code.
+
+Catching the error inside the executor would cover both, but costs a subtransaction for each call of the batch path. Random statement names do not help, because the owner can read `pg_prepared_statements`.

@@ -96,7 +96,7 @@ func (r *Result) formatKeyedInstallation(table *stagedTable, destination *target
 	}
 	// The first reduction usually leaves nothing to merge.
 	return fmt.Sprintf(`BEGIN %s IF EXISTS (%s) THEN %s IF EXISTS (%[2]s) THEN RAISE unique_violation; END IF; END IF;
-		EXCEPTION WHEN unique_violation OR exclusion_violation THEN %[4]s END;`, formatExecutions(destination, merge.ListReductionStatements(preinstalled.hasOwnRows)),
+		EXCEPTION WHEN unique_violation OR exclusion_violation THEN PERFORM pgfanout.deallocate_replaced_statements(); %[4]s END;`, formatExecutions(destination, merge.ListReductionStatements(preinstalled.hasOwnRows)),
 		merge.GetPendingQuery(), formatExecutions(destination, merge.ListKeyedMergeStatements(r.getMergeOptions(table, true))), fullInstallation)
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"pgfanout/internal/base/isolation"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 )
 
 const (
@@ -80,6 +81,7 @@ type Conn struct {
 // New takes over an idle connection. The socket is closed when ctx ends. errorHooks may modify a
 // server's error before Await returns it.
 func New(ctx context.Context, source *pgconn.PgConn, errorHooks ...func(*pgconn.PgError)) (*Conn, error) {
+	sqlconn.CloseIfStatementIsReplaced(ctx, source)
 	// After a slow write, pgconn's background reader is still in Read, and would consume the first result.
 	if err := source.SyncConn(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrConnection, err)

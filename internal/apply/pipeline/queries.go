@@ -6,6 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"pgfanout/internal/base/sqlconn"
 )
 
 // NewShared is like New, and lets RunQueries use source.
@@ -42,6 +44,7 @@ func (c *Conn) RunQueries(ctx context.Context, run func(*pgx.Conn) error) error 
 		_ = c.socket.Close()
 		return err
 	}
+	sqlconn.CloseIfStatementIsReplaced(ctx, c.source.PgConn())
 	if err = c.source.PgConn().SyncConn(ctx); err != nil {
 		return fmt.Errorf("%w: %w", ErrConnection, err)
 	}

@@ -8,7 +8,6 @@ package sequences
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -130,18 +129,9 @@ func (c *Column) isKeyNearer(ctx context.Context, conn *pgx.Conn, value, otherVa
 		return fmt.Sprintf("min(mod((%s::numeric - (%d)) * (%d) - 1 + %[4]s, %[4]s))", column, start, cmp.Compare(c.Increment, 0),
 			fmt.Sprintf("((%d)::numeric - (%d) + 1)", c.MaxValue, c.MinValue))
 	}
-	err = queryConfined(ctx, conn, "SELECT "+owner.ConfineCondition(fmt.Sprintf("(SELECT coalesce(%s < %s, false) FROM %s WHERE %s BETWEEN %d AND %d)",
-		formatDistance(value), formatDistance(otherValue), c.quoteTable(), column, c.MinValue, c.MaxValue)), &isNearer)
+	err = conn.QueryRow(ctx, "SELECT "+owner.ConfineCondition(fmt.Sprintf("(SELECT coalesce(%s < %s, false) FROM %s WHERE %s BETWEEN %d AND %d)",
+		formatDistance(value), formatDistance(otherValue), c.quoteTable(), column, c.MinValue, c.MaxValue)), pgx.QueryExecModeExec).Scan(&isNearer)
 	return isNearer, err
-}
-
-// queryConfined scans the row of a query that calls an executor. The connection stays safe to use after an error.
-func queryConfined(ctx context.Context, conn *pgx.Conn, query string, destinations ...any) error {
-	err := conn.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(destinations...)
-	if err != nil && conn.PgConn().TxStatus() == 'I' {
-		err = errors.Join(err, conn.DeallocateAll(ctx))
-	}
-	return err
 }
 
 // PassStoredValues advances each sequence past the values that its column holds. That covers the rows that
@@ -177,7 +167,7 @@ func (c *Column) passStoredValues(ctx context.Context, conn *pgx.Conn, owner *ta
 		", " + owner.ConfineCondition(fmt.Sprintf("%t AND EXISTS (SELECT FROM %s WHERE %s %s %d)", isTypeLimit, c.quoteTable(), column, beyondEnd, end))
 	var value *int64
 	var isExceeded bool
-	if err := queryConfined(ctx, conn, query, &value, &isExceeded); err != nil {
+	if err := conn.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(&value, &isExceeded); err != nil {
 		return err
 	}
 	if err := c.advanceSequence(ctx, conn, value); err != nil || !isExceeded {

@@ -31,6 +31,7 @@ func ConnectSubscriber(ctx context.Context, subscription *config.Subscription, a
 		return nil, err
 	}
 	Configure(&connConfig.Config, overrides)
+	guardStatements(connConfig)
 	connConfig.DialFunc = netio.Dial
 	if connConfig.RuntimeParams["application_name"] == "" {
 		connConfig.RuntimeParams["application_name"] = applicationName

@@ -130,6 +130,7 @@ BEGIN
         IF missed_count = 0 THEN RETURN; END IF;
         RAISE serialization_failure;
     EXCEPTION WHEN serialization_failure OR unique_violation OR exclusion_violation THEN
+        PERFORM pgfanout.deallocate_replaced_statements();
         EXECUTE lock_statement;
         RESET ROLE;
     END;
@@ -166,6 +167,7 @@ CREATE OR REPLACE FUNCTION pgfanout.change_key(statements text[], refusal text) 
 BEGIN
     PERFORM pgfanout.execute_bulk(statement) FROM unnest(statements) statement;
 EXCEPTION WHEN integrity_constraint_violation OR data_exception OR generated_always OR undefined_function THEN
+    PERFORM pgfanout.deallocate_replaced_statements();
     EXECUTE refusal;
 END $$;
 
@@ -175,6 +177,7 @@ BEGIN
     PERFORM pgfanout.execute_bulk(statement);
     RETURN true;
 EXCEPTION WHEN unique_violation OR exclusion_violation THEN
+    PERFORM pgfanout.deallocate_replaced_statements();
     RETURN false;
 END $$;
 

@@ -28,7 +28,7 @@ BEGIN
 EXCEPTION WHEN SQLSTATE 'PF101' THEN
 END $$;
 
--- Must follow an error of an executor if the connection is used again, because no rollback removes the statements that the owner's code has
+-- Must follow an error of an executor that a handler catches, because no rollback removes the statements that the owner's code has
 -- prepared under the applier's names. The applier's next use of such a name fails.
 CREATE OR REPLACE FUNCTION pgfanout.deallocate_replaced_statements() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
