@@ -33,8 +33,7 @@ func RaiseEpoch(ctx context.Context, conn *pgx.Conn, minEpoch pg.PublisherEpoch)
 		if err := tx.QueryRow(ctx, "SELECT greatest("+epochExpression+", $1)", minEpoch).Scan(&epoch); err != nil {
 			return err
 		}
-		_, err := tx.Exec(ctx, fmt.Sprintf("COMMENT ON TABLE pgfanout.relays IS 'epoch %d'", epoch))
-		return err
+		return executeOwnDDL(ctx, conn, fmt.Sprintf("COMMENT ON TABLE pgfanout.relays IS 'epoch %d'", epoch))
 	})
 	if err != nil {
 		return 0, fmt.Errorf("store epoch %d on the publisher: %w", minEpoch, err)

@@ -56,6 +56,11 @@ func (t eventTriggers) executeDDL(ctx context.Context, conn *pgx.Conn, sql strin
 	}
 }
 
+// executeOwnDDL runs DDL on the schema pgfanout without the ordinary event triggers, if the role can suppress them.
+func executeOwnDDL(ctx context.Context, conn *pgx.Conn, sql string) error {
+	return conn.PgConn().Exec(ctx, sqlconn.FormatEventTriggerSuppression(true)+sql).Close()
+}
+
 func joinStatements(statements ...string) string {
 	return strings.Join(slices.DeleteFunc(statements, func(statement string) bool { return statement == "" }), "; ")
 }

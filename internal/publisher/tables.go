@@ -33,7 +33,7 @@ func CreateTables(ctx context.Context, conn *pgx.Conn) error {
 		INSERT INTO pgfanout.bootstrap VALUES (`+strconv.Itoa(tablesVersion)+`) ON CONFLICT DO NOTHING; COMMENT ON TABLE pgfanout.bootstrap IS NULL;
 	END IF; END $$`)
 	if err == nil {
-		_, err = conn.Exec(ctx, disableAnalyzeSQL)
+		err = executeOwnDDL(ctx, conn, disableAnalyzeSQL)
 	}
 	return err
 }
@@ -48,7 +48,7 @@ const disableAnalyzeSQL = `DO $$ BEGIN
 		SET LOCAL synchronous_commit = local;
 		ALTER TABLE pgfanout.slots SET (autovacuum_analyze_threshold = 2147483647);
 	END IF;
-EXCEPTION WHEN insufficient_privilege OR lock_not_available THEN
+EXCEPTION WHEN OTHERS THEN -- a missing privilege, a lock, or an event trigger that the role cannot suppress
 END $$`
 
 // ReadOwnFileNodes returns the file nodes of the tables that relays write periodically.

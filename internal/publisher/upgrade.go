@@ -76,7 +76,7 @@ func parseUpgrade(comment string, serverID pg.SystemID) *Upgrade {
 func writeRecord(ctx context.Context, conn *pgx.Conn, table string, record any) error {
 	text, err := json.Marshal(record)
 	if err == nil {
-		_, err = conn.Exec(ctx, fmt.Sprintf("COMMENT ON TABLE pgfanout.%s IS %s", table, pg.QuoteLiteral(upgradeRecordPrefix+string(text))))
+		err = executeOwnDDL(ctx, conn, fmt.Sprintf("COMMENT ON TABLE pgfanout.%s IS %s", table, pg.QuoteLiteral(upgradeRecordPrefix+string(text))))
 	}
 	if err != nil {
 		return fmt.Errorf("store the upgrade's record as the comment of pgfanout.%s: %w", table, err)
@@ -91,8 +91,7 @@ func WritePreparation(ctx context.Context, conn *pgx.Conn, preparation Preparati
 
 // RemovePreparation removes the record of WritePreparation.
 func RemovePreparation(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, "COMMENT ON TABLE pgfanout."+preparationTable+" IS NULL")
-	return err
+	return executeOwnDDL(ctx, conn, "COMMENT ON TABLE pgfanout."+preparationTable+" IS NULL")
 }
 
 // WriteUpgrade makes conn's cluster continue another. It first gives the cluster at least minEpoch, so that no server of

@@ -176,6 +176,9 @@ func TestMissingWALNeedsConsentToCopy(t *testing.T) {
 func TestUpgradeSurvivesKills(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 17, 3)
+	// This trigger fails under the search_path of pgfanout's connections.
+	f.Publisher.MustExec(t, `CREATE FUNCTION count_customers() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM count(*) FROM customers; END';
+		CREATE EVENT TRIGGER count_customers ON ddl_command_end EXECUTE FUNCTION count_customers()`)
 	depot := f.GetSubscriber("depot")
 	f.markRows(depot)
 	restartRelays := func(relays ...*topology.Relay) {

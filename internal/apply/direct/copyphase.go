@@ -1,8 +1,8 @@
 package direct
 
 import (
-	"cmp"
 	"errors"
+	"log/slog"
 	"slices"
 
 	"pgfanout/internal/apply/copier"
@@ -59,12 +59,17 @@ type CopyAttempt struct {
 }
 
 // PauseStream performs CopyPausing.
-func (a *CopyAttempt) PauseStream(sequencer *order.Sequencer) error {
+func (a *CopyAttempt) PauseStream(sequencer *order.Sequencer, logger *slog.Logger) error {
 	isCancelable := slices.ContainsFunc(sequencer.GetSettings().CopyTables, func(pending entry.PendingCopy) bool {
 		return pending.Table == a.PausingTable && pending.IsCancelable
 	})
 	sequencer.AddPendingCopy(entry.PendingCopy{Table: a.PausingTable, Mode: entry.CopyModePause, IsCancelable: isCancelable})
-	return cmp.Or(sequencer.StoreState(), order.NewRestart("the stream pauses for the copy of table %s", a.PausingTable))
+	if err := sequencer.StoreState(); err != nil {
+		return err
+	}
+	// The stored state can end the session first, with the cause of StagingLoader.AwaitPendingChange.
+	logger.Info("the stream pauses for the copy", "table", a.PausingTable)
+	return order.NewRestart("the stream has paused")
 }
 
 // copyFallbacks select slower ways to apply the Copy entry, after it has failed.
