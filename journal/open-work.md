@@ -25,6 +25,7 @@ All figures are medians of three alternating runs on 8 cores, in the production 
   A large transaction with DDL, a trigger or many small subtransactions has no preview, and a publisher's `COPY` has not been measured as the large transaction.
 - In single runs on a busy machine, these are below 1x: a [trigger](decisions/batched-triggers.md) without a proof (0.15x), one that needs a statement for each change (0.6x), `summary_table` (0.85x), `tables_2500` (0.6x),
   exchanged unique values, and chained PREPAREs on hot rows. [The remaining gaps](decisions/row-path-gaps.md) has the profiles, also of exclusion constraints, the start of a session and cold data. No independent test has covered the proofs of triggers.
+- The figures of large transactions, bulk loads and the row path come from runs in which four scenarios shared the machine, on separate cores.
 - The relay still polls the standbys every 2 ms. Bursts showed no gain on a busy machine, and were reverted.
 - `default.pgo` predates parallel conversion and executor calls.
 
@@ -72,14 +73,15 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - A publisher's failover erases the slot of a full `resync` that was issued while a relay waited for a standby. The subscription is `lost` until the command is repeated.
 - The warning about a suspended wait for standbys ends when the wait resumes, although the standby may still lack 4 s of released WAL.
 - An unused slot in `synchronized_standby_slots` stalls the relay, as it stalls built-in replication, also after a promotion.
-- With `track_commit_timestamp = off`, a restore from the archive across a switched segment needs `trusted_archive_lsn`. The production checklist must name that setting.
+- With `track_commit_timestamp = off`, a restore from the archive across a switched segment needs `trusted_archive_lsn`.
 - A role that is no superuser and lacks `pgfanout_confined` cannot copy or verify a table in a less privileged role's schema. `check` prints the SQL.
 - Oversized `jsonb` exponents in a table that is published during their transaction stop the subscription. They caused a copy before.
-- The applier's background poll can log `could not open relation with OID` beside a drop. It repeats the poll, but `testbed compat` counts that line as a defect (seen once, at seed 14).
+- Between a full `resync` and the end of its copy, `check` reports that the tables must be empty.
+- The applier's background poll can log `could not open relation with OID` beside a drop. It repeats the poll, but `testbed compat` counts that line as a defect (seeds 14 and 901).
 
 ## Tests
 
-- `.ci/run` has not yet had five consecutive passes, nor a run with an empty Go cache and no installed packages.
+- `.ci/run` takes about 13 of its 15 minutes. It has not yet had five consecutive passes, nor a run with an empty Go cache and no installed packages.
 - Three scenarios of prepared DDL write the catalogs directly, because current minor releases block that DDL.
 - Not tested: a false `repeated_error` at slow entries; the `xmin` in `columnDefaultSQL` on 18.7; a rewrite that is prepared before the upgrade; the remedy of the stop at an earlier release's rewrite.
 - No mutation of the applier's time offsets made the case `check` of `TestTimeDefaultEqualsNowInTriggersAndChecks` fail.
@@ -87,7 +89,17 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - The history checker has not been run independently against the promises since these changes.
 - No independent test has covered the name guards, the reuse of TOAST OIDs, `repair --key`, the omitted blocks and columns of previews, the relay's runs of rows, executor calls of several statements, idle appliers, the shared process of `up`, or the scan of backlogs.
   The pgoutput server had 9 minutes, all before its messages, origins and SQL functions; pending keys and the wait for standbys about 20 each.
-- Changed expectations that nobody has checked: segments that are filled instead of switched, and `trusted_archive_lsn`, in the archive tests.
+- These also lack an independent test: the hint bits and reported TIDs, swaps of a first copy, `copy_dsn`, narrower filters, and rows that move during a widening.
+  `upgrade-publisher`, `resync --rewind` and changed `publications` have had one, which found four defects in the first.
+- Changed expectations that nobody has checked:
+  - In the archive tests, segments that are filled instead of switched, and `trusted_archive_lsn`.
+  - In the fault campaign, the check of triggers no longer counts copies, and two more stops are accepted after a rewind with `removed_partitions = "keep"`.
+  - `TestCopyRebuildsOnlyReproducibleIndexes` expects four more rebuilt indexes, and `TestComparisonIsRepeated` locks another table.
+  - The comparison with real slots accepts three more documented differences, and two scripts for the lag alert use another filter.
+- One campaign ended early at the stop for kept rows after a rewind, and reported 40 violations. They appear to follow from the early end, which left the checker without the record of the rewinds. Its final tables were not compared.
+- In five campaigns, `resync --rewind` succeeded 71 times and refused 45 times; each refusal needs a full copy.
+- Two rounds of `testbed compat` (seeds 901 and 903) and `FuzzReader` each failed once and then passed. The output was lost.
+- Two decisions need a review: a superuser's swap sets `pg_constraint.convalidated` directly, and triggers that share a batch share their `now()`.
 - The fault campaign has no fault for the write fence, the publisher's epoch, changed files or column identities. Its `outlast-retained-wal` fault has not run since the last change of the archive's checks.
 - `make demo`, `make test` and `scripts/install-clients` have not been run without root since the clients were added.
 - The setup of `relay/wide_unpublished_tables_exceed_relay_memory` exceeds its 80 s on a machine with a load above 70.
