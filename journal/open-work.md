@@ -16,7 +16,8 @@
 
 All figures are medians of three alternating runs on 8 cores, in the production setup, unless noted.
 
-- **With 5,000 transactions in doubt, 16 cores are no faster than 8**, against a target of 120,000 txn/s. [Transactions in doubt](decisions/transactions-in-doubt.md) has the serial chain that limits the rate, and three unbuilt ideas.
+- **With 5,000 transactions in doubt, 16 cores reach 81,000 txn/s** (one run), against a target of 120,000. In one of three runs on 8 cores, the slowest 4 s had 44% of the mean, against a target of 75%.
+  [Transactions in doubt](decisions/transactions-in-doubt.md) has the serial chain that limits the rate, and three unbuilt ideas.
   No paced run with overlapping generations has used the new hints. While only prepared transactions have written an empty table, each still spends 1 to 2 ms in `record_written_leaves`.
 - The suite `sample` reaches 2.7x of built-in replication on tmpfs, against a target of 4x. `chat` is 17% slower than at 10f5c061; the other suites have not been compared since the [executor's parameters](decisions/executor-calls.md#parameters) changed.
 - The lag at light load is 0.7 ms above that of built-in replication, against a target of 0.3 ms.

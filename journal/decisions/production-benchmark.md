@@ -19,5 +19,5 @@ For cold data, a memory cgroup needs root, and `debug_io_direct` disables prefet
 
 The backlog is slow to write, because the publisher holds the 5,000 transactions too: about 145 s for 6 million commits on 32 cores, with `fsync` and autovacuum off.
 I had guessed a minute, and limited three runs to 260 s. All reached that limit after about 100 s of the catch-up, so they give only a bound of 60,000 txn/s. Allow six minutes
-for a run. No full run has yet confirmed that autovacuum and a checkpoint fall into the timed interval; the scenario prints both counts.
+for a run. [Full runs](transactions-in-doubt.md#result) have since had at least five autovacuums and the start of a checkpoint in the timed interval.
 `cold-data` and `behind-*` have run only at small scales.

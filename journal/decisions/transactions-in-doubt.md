@@ -5,6 +5,21 @@
 With 5,000 transactions prepared on the subscriber, release 0.4.0 (10f5c061) applied freight at about 43,000 txn/s on 8 cores, against a peak of 40,000, and at under 20,000 while autovacuum ran.
 The target was twice that rate, no 4 s below 75% of the mean, and 120,000 txn/s on 16 cores.
 
+## Result
+
+`testbed bench in-doubt`, with 6 million commits, on 8 cores of a 32-core AMD EPYC VM with a real disk. In each run, the three contenders took turns on one backlog. The current version is f4ed321f.
+
+| Run | 10f5c061, txn/s | Current | Ratio | Slowest 4 s of 10f5c061 | ... of the current version | Built-in, first minute | CPU time that the host withheld |
+|---|---|---|---|---|---|---|---|
+| 1 | 32,612 | 75,029 | 2.30 | 15,120 (46%) | 62,189 (83%) | 7,577 | 783 s |
+| 2 | 38,242 | 82,355 | 2.15 | 16,206 (42%) | 69,624 (85%) | 8,710 | 83 s |
+| 3 | 27,984 | 70,692 | 2.53 | 11,229 (40%) | **31,064 (44%)** | 7,719 | 1,097 s |
+| 16 cores, before those | | 80,897 | | | 63,416 (78%) | | 36 s |
+
+The ratio of 2 is met in every run, and run 2 had the least interference. 10f5c061 was slower here than the 43,600 txn/s of the machine on which the target was set, and no run reached twice that figure.
+The slowest 4 s missed their target in run 3, in its first 8 s. The host is the likely cause, which was not proven. The target for 16 cores is missed. 09b6133 was not run.
+The applier's peak RSS rose from 100 to 118 MiB, and its backends' private memory fell from 284 to 248 MiB. The relay's peak RSS was 205 MiB instead of 126, which was not examined.
+
 ## Method
 
 `testbed bench in-doubt` takes minutes to write its backlog. For tuning, the relay's and the subscriber's directories were kept, and restored in tmpfs before each run, with 200 µs added to each flush (290 µs in all).
