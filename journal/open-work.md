@@ -77,12 +77,14 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - With `track_commit_timestamp = off`, a restore from the archive across a switched segment needs `trusted_archive_lsn`.
 - A role that is no superuser and lacks `pgfanout_confined` cannot copy or verify a table in a less privileged role's schema. `check` prints the SQL.
 - Oversized `jsonb` exponents in a table that is published during their transaction stop the subscription. They caused a copy before.
+- PostgreSQL 18.6 crashed when a `LOCK TABLE` waited behind 5,000 prepared transactions; `docs/scale.md` has the precaution. Nobody has tested whether the applier's own DDL or copies can cause that crash.
+- In the in-doubt benchmark, the relay's peak RSS is 205 MiB, against 126 MiB at 10f5c061. The cause is not examined.
 - Between a full `resync` and the end of its copy, `check` reports that the tables must be empty.
 - The applier's background poll can log `could not open relation with OID` beside a drop. It repeats the poll, but `testbed compat` counts that line as a defect (seeds 14 and 901).
 
 ## Tests
 
-- `.ci/run` takes about 13 of its 15 minutes. It has not yet had five consecutive passes, nor a run with an empty Go cache and no installed packages.
+- `.ci/run` takes 13.7 of its 15 minutes with a warm Go cache; `testbed/compat` is the longest package. It has not yet had five consecutive passes, nor a run with an empty Go cache and no installed packages.
 - Three scenarios of prepared DDL write the catalogs directly, because current minor releases block that DDL.
 - Not tested: a false `repeated_error` at slow entries; the `xmin` in `columnDefaultSQL` on 18.7; a rewrite that is prepared before the upgrade; the remedy of the stop at an earlier release's rewrite.
 - No mutation of the applier's time offsets made the case `check` of `TestTimeDefaultEqualsNowInTriggersAndChecks` fail.
@@ -98,7 +100,8 @@ All figures are medians of three alternating runs on 8 cores, in the production 
   - `TestCopyRebuildsOnlyReproducibleIndexes` expects four more rebuilt indexes, and `TestComparisonIsRepeated` locks another table.
   - The comparison with real slots accepts three more documented differences, and two scripts for the lag alert use another filter.
 - One campaign ended early at the stop for kept rows after a rewind, and reported 40 violations. They appear to follow from the early end, which left the checker without the record of the rewinds. Its final tables were not compared.
-- In five campaigns, `resync --rewind` succeeded 71 times and refused 45 times; each refusal needs a full copy.
+  Four later campaigns on the idle machine (seeds 11 to 14, 168 faults, 18 rewinds, 32 refused rewinds) ran to their end without a violation.
+- In five campaigns, `resync --rewind` succeeded 71 times and refused 45 times; each refusal needs a full copy. The campaign changes schemas constantly, and an erased schema change is refused.
 - Two rounds of `testbed compat` (seeds 901 and 903) and `FuzzReader` each failed once and then passed. The output was lost.
 - Two decisions need a review: a superuser's swap sets `pg_constraint.convalidated` directly, and triggers that share a batch share their `now()`.
 - The fault campaign has no fault for the write fence, the publisher's epoch, changed files or column identities. Its `outlast-retained-wal` fault has not run since the last change of the archive's checks.
