@@ -2,6 +2,15 @@
 
 `testbed/bugs/list.tsv` has every open script. This file has the rest. "By reading" means that nobody has reproduced the case.
 
+## An unexplained failure of CI
+
+`.ci/run` passed at 211a4d31, and failed at be7acc26, which differs only in documents. In `TestHistoryThroughKillsAndFailover` of `testbed/consumertest`, one built-in subscriber stopped
+applying after the last step: a synchronous failover of the publisher, and then the kill of the first relay. Both streams restarted on the second relay. About 3 s later, one client sent its last
+standby status update; the relay ended that stream after a minute, and the client did not connect again. No subscriber logged an error of its apply worker at that time.
+
+That fits an apply worker that waits for the lock of a prepared transaction, **so the relay may have omitted a verdict or sent a PREPARE twice**. This is a guess: the test's dump showed no session on that subscriber,
+and its data is gone. The failure did not recur in 240 runs of the test, 20 at a time with the race detector. First make the test print `pg_prepared_xacts` and the apply worker's locks at a timeout.
+
 ## Remaining wrong answers and privileges
 
 | Case | State |
