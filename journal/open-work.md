@@ -112,6 +112,8 @@ All figures are medians of three alternating runs on 8 cores, in the production 
   Four later campaigns on the idle machine (seeds 11 to 14, 168 faults, 18 rewinds, 32 refused rewinds) ran to their end without a violation.
 - In five campaigns, `resync --rewind` succeeded 71 times and refused 45 times; each refusal needs a full copy. The campaign changes schemas constantly, and an erased schema change is refused.
 - Two rounds of `testbed compat` (seeds 901 and 903) and `FuzzReader` each failed once and then passed. The output was lost.
+- Nobody has independently checked the rewritten `testbed/scale/subscriptions.go` and `testbed/bench/catchup.go`, or the move of the Patroni fixture to `testbed/patroni`.
+- Two statements of `docs/guarantees.md` allow more than in 0.4.0, and need a review. I2 permits a deletion after the row is saved. P3 also lists a narrower row filter among the causes of a repeated PREPARE.
 - Two decisions need a review: a superuser's swap sets `pg_constraint.convalidated` directly, and triggers that share a batch share their `now()`.
 - The fault campaign has no fault for the write fence, the publisher's epoch, changed files or column identities. Its `outlast-retained-wal` fault has not run since the last change of the archive's checks.
 - `make demo`, `make test` and `scripts/install-clients` have not been run without root since the clients were added.
