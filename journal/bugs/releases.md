@@ -2,6 +2,62 @@
 
 The [changelog](../../CHANGELOG.md) has each release's upgrade steps, changed behavior and checks for damaged data. This file has the cases themselves, as they were recorded.
 
+## 0.5.0
+
+- Code of a table's owner could replace a prepared statement of the applier and then raise an error that the applier ignores, as in a check of that table's rows. That statement then ran as the applier's role.
+- The manual's [minimal role](../../docs/configuration.md#roles) on a subscriber follows schema changes, and `check` prints the grants that a role lacks for them. `verify` no longer recommends `--lsn`, which it lacks.
+- A bulk load of an unpublished table delayed all subscribers by seconds. A relay now converts such rows only if they are needed, and converts the others on several cores.
+- Small commits waited for the whole of a large prepared transaction, and of all but one of several concurrent ones. An applier now writes up to 8
+  [large transactions](../../docs/scale.md#open-transactions-and-large-transactions) while they are open, and receives their rows only once.
+- An inheritance parent that enters a publication after its children, or returns to one, gets the children that it has on the publisher.
+- If a leaf replaces its root in a publication and is a separate table on the subscriber, the retired root gets that leaf's last changes too. It silently lacked them.
+  A root with an inheritance child in the slice keeps its rows in doubt, and a root with both attached and separate leaves stops the subscription instead of losing them.
+- The records of columns and enum labels [survive a dump and restore](../../docs/schema-changes.md#renames-that-the-stream-does-not-deliver) of the subscriber. A view could read another column afterwards, and retired columns counted as the subscriber's own.
+- A `resync` that skips a rename follows it or stops, also under `schema_changes = "none"` and from a restored publisher. So does the rename of a label to one of the subscriber's own. A view or function could keep the former column or label.
+- A view could read another column if an adopted subscriber had exchanged two column names before the publisher did, or if a column was renamed between the publication of a root and that of its leaves. The subscription now stops there.
+- A `resync` no longer overwrites a subscriber-only column after a restore of the publisher, a switch between a root and its leaves, or a replacement of the key column.
+- The applier follows an exchange of two column names after a root has left the slice and before its leaves enter it, and conversely. A view read the other column.
+  Under `schema_changes = "none"`, in a `resync`, and after a drop or detachment in the tree, the subscription [stops instead](../../docs/schema-changes.md#renames-that-the-stream-does-not-deliver) if an object reads such a column.
+- A table that is attached below a published root gets the column renames of the same transaction.
+- A compressed chunk of [TimescaleDB](../../docs/compatibility.md#timescaledb) was copied as empty while `verify` passed. It is now refused.
+  Upgrade step: decompress each chunk that `check` reports, and run `resync --table` for it.
+- A hypertable on the subscriber now receives all changes. A transaction that needed a new chunk never arrived, and queries omitted the rows of a first copy above 4 MiB.
+  Upgrade step: run `verify`, and `resync --table` for a hypertable that differs.
+- The applier stopped on a subscriber that preloads `safeupdate`.
+- Many changes of a table without a key took minutes if the subscriber had an index on a column with few values.
+- A first copy of 4 MiB or more stopped if the subscriber's table had an unpublished column of a type without binary input, such as `seg`.
+- A copy failed if the relay's role had `SELECT` on only the published columns.
+- A local `TRUNCATE` went unnoticed if a rewrite followed it, or if it followed a replicated rewrite or `repair`. So did a restore without a table's rows, and replicated DDL ended the stop for a truncated partition.
+  `VACUUM (FULL, ANALYZE)` of an emptied table no longer stops the subscription.
+- `VACUUM FULL` of the subscriber's database often made the subscription `blocked` for a moment.
+- A snapshot on a subscriber's standby could see a part of a large copy if the standby had been disconnected, and had no slot. A copy now inserts its rows
+  instead of swapping tables while an earlier transaction of the subscriber's database stays open or prepared.
+- The owner of a table, partition or type could run a function as pgfanout's role, by creating an index, statistics object, domain constraint, cast or trigger while pgfanout used the table.
+- A transaction that is in doubt and only inserts stays prepared from before a copy commits. Release 0.4.0 briefly showed the copied rows without its GID.
+- With a publisher of PostgreSQL 15.20, 16.16, 17.12, 18.7 or later, `ALTER COLUMN TYPE ... USING` could move subscriber-only values to other rows. On such a subscriber, a first copy never swapped its tables.
+  Upgrade step: run no such statement until all relays are upgraded. In a rewrite that an earlier relay has decoded,
+  each column counts as converted unless it has kept an index, so a table with subscriber-only values can [stop the subscription](../../docs/schema-changes.md#rewrites).
+  If an earlier applier has applied a statement that changed keys but not their type, restore the table's subscriber-only values from a backup, or compute them again.
+- On PostgreSQL 19, `adopt` lost a backlog after `REFRESH SEQUENCES`, and a `DELETE` during `REPACK (CONCURRENTLY)` stopped the subscription.
+- `verify` reported equal `pg_lsn` values as different if only one server was PostgreSQL 19.
+- A `CHECK` constraint that becomes `NOT ENFORCED` is dropped on the subscriber. It caused a conflict.
+- The applier logs the cause of each restart, and reports a restart that recurs without progress as `repeated_error`. The state stayed `streaming`.
+- A promoted publisher that a `resync` has abandoned stays abandoned, also for a relay that was down. If you abandoned one before the upgrade, remove it from the publisher's `dsn`.
+- `adopt` without the operator's credential also detects a reverted exchange of names, and an exchange of partitions or parents.
+- An applier that has had no stream for 7 s names what it waits for, in `status` and in its log. Behind a relay with a hung disk, it showed only "the applier is connecting".
+- The upgrade compares the inheritance among replicated tables with the publisher's, because 0.2.0 missed `INHERIT` and `NO INHERIT`, and later releases kept the result.
+  A difference [stops the subscription once](../../docs/runbook.md#inheritance-from-an-earlier-release); `check` lists each beforehand.
+- A new partition that is prepared during the upgrade from 0.1.0 no longer stops the subscription.
+- `check` and `verify` also report an unlogged partition that would be published under its own name. `verify` exits with 7 while it has rows.
+- `wait` and `status` exit with 7 while an [unlogged or foreign partition](../../docs/compatibility.md#unlogged-and-foreign-partitions) has rows of a slice. They reported success.
+  Upgrade step: if those rows are meant to stay on the publisher, exclude them by a row filter, or pass `--lsn` to `wait`.
+- A value of type `name` that grows beyond 63 bytes in the subscriber's encoding stops the subscription for every pair of encodings, and as the default of an added column. It was silently truncated.
+- An UPDATE that moves a row with an unchanged TOAST value into a row filter [no longer stops the subscription](../../docs/compatibility.md#rows-that-enter-a-filter).
+  For a filtered table with such values, each relay uses up to three more connections on the publisher, and its role needs `pg_read_all_data`. The change log has format 4.
+- A copy deleted rows that only the subscriber had, and erased retired attributes and the values of replaced columns. A `TRUNCATE` after a restore or an upgrade emptied a partition that the subscriber had loaded. All of these now save the rows.
+- A `resync`, a table's return to the publication and the conversion of a key could give a row the subscriber-only or retired values of another. A `resync` could delete the kept rows of removed partitions.
+- `uninstall` kept the schema `pgfanout` in a database that had a dropped subscription.
+
 ## 0.4.0
 
 ### Lost and wrong data fixed
