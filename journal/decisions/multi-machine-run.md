@@ -266,3 +266,9 @@ testbed faults record --publisher "$PUBLISHER" --subscriber "analytics,history_a
 coordinator --publisher "$PUBLISHER" --ledger "$LEDGER" --data-directory coordinator --history payments.jsonl \
     --rate 5 --verdict-delay 2m --verdict-delay-jitter 3m --max-in-doubt 2000 --min-order-age 101000 --max-order-age 200000
 ```
+
+## The whole peak in the production setup
+
+The question: do 14 subscribers on separate machines follow 40,000 txn/s with 5,000 open transactions and 5,000 in doubt, when an ordinary role owns their tables?
+How fast do they drain a backlog, where does that time go, and does the history checker find a violation when machines fail at that rate?
+One machine cannot answer that: the subscribers would compete for its cores and its disk, and it has neither a power loss nor a network delay.
