@@ -22,8 +22,6 @@ const otherHostsTimeout = time.Second
 // timeline of pg_control_checkpoint lags behind a promotion.
 const TimelineExpression = `('x' || left(pg_walfile_name(pg_current_wal_insert_lsn() + 1), 8))::bit(32)::int8`
 
-const rankKey = "rank"
-
 // SplitHosts returns a configuration for each host of connConfig, in their order and without
 // target_session_attrs.
 func SplitHosts(connConfig *pgx.ConnConfig) []*pgx.ConnConfig {
@@ -92,14 +90,11 @@ func connectIfPrimary(ctx context.Context, host *pgx.ConnConfig, epochExpression
 		Close(conn)
 		return nil, fmt.Errorf("host %s port %d: %w", host.Host, host.Port, err)
 	}
-	conn.PgConn().CustomData()[rankKey] = rank
+	getState(conn.PgConn()).rank = rank
 	return conn, nil
 }
 
 // GetTimeline returns the timeline of a connection that ConnectPrimary has chosen, or else 0.
 func GetTimeline(conn *pgx.Conn) pg.TimelineID { return getRank(conn).Timeline }
 
-func getRank(conn *pgx.Conn) pg.PrimaryRank {
-	rank, _ := conn.PgConn().CustomData()[rankKey].(pg.PrimaryRank)
-	return rank
-}
+func getRank(conn *pgx.Conn) pg.PrimaryRank { return getState(conn.PgConn()).rank }

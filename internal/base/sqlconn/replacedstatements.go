@@ -10,9 +10,6 @@ import (
 // The code of a table's owner can replace a prepared statement of a subscriber's connection, and no rollback undoes that. An executor
 // that returns checks for such statements, but one that fails does not. A connection therefore checks after each error, before it runs anything else.
 
-// hasUncheckedErrorKey is a key of pgconn.PgConn.CustomData.
-const hasUncheckedErrorKey = "has unchecked error"
-
 // replacedStatementsSQL finds the names of packages pipeline and pgx that an SQL command has prepared.
 const replacedStatementsSQL = `SELECT 1 FROM pg_catalog.pg_prepared_statement() WHERE from_sql AND name OPERATOR(pg_catalog.~) '^([0-9]|stmtcache_)'`
 
@@ -24,7 +21,7 @@ func guardStatements(connConfig *pgx.ConnConfig) {
 	connConfig.Tracer = statementGuard{}
 	keepsConnection := connConfig.OnPgError
 	connConfig.OnPgError = func(conn *pgconn.PgConn, err *pgconn.PgError) bool {
-		conn.CustomData()[hasUncheckedErrorKey] = true
+		getState(conn).hasUncheckedError = true
 		return keepsConnection == nil || keepsConnection(conn, err)
 	}
 }
@@ -32,10 +29,11 @@ func guardStatements(connConfig *pgx.ConnConfig) {
 // CloseIfStatementIsReplaced closes conn unless its statements are known to be its own. An aborted transaction
 // runs no statement that an owner can prepare, so the check follows its end.
 func CloseIfStatementIsReplaced(ctx context.Context, conn *pgconn.PgConn) {
-	if conn.CustomData()[hasUncheckedErrorKey] == nil || conn.TxStatus() == 'E' || conn.IsBusy() {
+	state := getState(conn)
+	if !state.hasUncheckedError || conn.TxStatus() == 'E' || conn.IsBusy() {
 		return
 	}
-	delete(conn.CustomData(), hasUncheckedErrorKey)
+	state.hasUncheckedError = false
 	if results, err := conn.Exec(ctx, replacedStatementsSQL).ReadAll(); err != nil || len(results[0].Rows) > 0 {
 		Close(conn)
 	}

@@ -76,7 +76,6 @@ var versionedSettings = Settings{
 }
 
 const (
-	backendPIDKey = "backend_pid"
 	// settingsStatementCount is the number of statements of buildSettingsScript.
 	settingsStatementCount = 2
 	// setupTimeout limits the first query of a connection, unless the DSN has a longer connect_timeout.
@@ -101,8 +100,7 @@ func Configure(connConfig *pgconn.Config, overrides Settings) {
 			return err
 		}
 		pid, err := queryBackendPID(ctx, conn, script, settingsStatementCount)
-		conn.CustomData()[backendPIDKey] = pid
-		conn.CustomData()[canceledWaitKey] = new(bool)
+		getState(conn).backendPID = pid
 		return err
 	}
 }
@@ -131,8 +129,8 @@ func buildSettingsScript(overrides Settings) string {
 }
 
 // GetBackendPID returns the PID of the backend of a configured connection. Behind a connection
-// pooler, conn.PID is a number that the pooler chose.
-func GetBackendPID(conn *pgconn.PgConn) uint32 { return conn.CustomData()[backendPIDKey].(uint32) }
+// pooler, conn.PID is a number that the pooler chose. Any goroutine may call it and IsPooled while another uses conn.
+func GetBackendPID(conn *pgconn.PgConn) uint32 { return getState(conn).backendPID }
 
 // IsPooled reports whether a configured connection passes through a connection pooler.
 func IsPooled(conn *pgconn.PgConn) bool { return GetBackendPID(conn) != conn.PID() }
