@@ -38,7 +38,7 @@ func CreateForTest(t testing.TB, options Options) *Topology {
 		for _, daemon := range top.ListDaemons() {
 			log := daemon.ReadLog()
 			if match := crashPattern.FindStringIndex(log); match != nil {
-				t.Errorf("%s crashed or has a data race:\n%.6000s", daemon.Name, log[match[0]:])
+				t.Errorf("%s crashed or has a data race:\n%.16000s", daemon.Name, log[match[0]:])
 			}
 		}
 		if t.Failed() {
