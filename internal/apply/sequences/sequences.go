@@ -182,13 +182,14 @@ func (s *Sequence) advanceSequence(ctx context.Context, conn *pgx.Conn, value *i
 	if value == nil || *value < s.MinValue || *value > s.MaxValue {
 		return nil
 	}
-	// The first statement takes the lock of setval, so that the others read the result of any ALTER SEQUENCE.
+	// The first statement locks the sequence by its name. A function that waits for a dropped OID raises an internal error.
+	// The second takes the lock of setval, so that the others read the result of any ALTER SEQUENCE.
 	// That lock admits nextval, and setval would undo the calls that pass value meanwhile, so a near value is reached by nextval.
-	_, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_sequence_last_value(%[1]s); DISCARD SEQUENCES;
+	_, err := conn.Exec(ctx, fmt.Sprintf(`SELECT FROM %[8]s; SELECT pg_sequence_last_value(%[1]s); DISCARD SEQUENCES;
 		SELECT FROM generate_series(0, (SELECT step_count::int8 %[2]s AND step_count <= %[3]d AND last_value + step_count * step BETWEEN %[4]d AND %[5]d))
 		WHERE (nextval(%[1]s) - (%[6]d)::numeric) * sign(%[7]d) >= 0 LIMIT 1;
 		SELECT setval(s.tableoid, least(greatest(last_value + step_count * step, %[4]d), %[5]d)::int8) %[2]s`,
-		pg.QuoteLiteral(s.SQLName), s.formatDistanceSQL(*value), maxNextvalCount, s.MinValue, s.MaxValue, *value, s.Increment))
+		pg.QuoteLiteral(s.SQLName), s.formatDistanceSQL(*value), maxNextvalCount, s.MinValue, s.MaxValue, *value, s.Increment, s.SQLName))
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return fmt.Errorf("%w; run GRANT SELECT, UPDATE ON SEQUENCE %s TO the subscriber's role", err, s.SQLName)
 	}
