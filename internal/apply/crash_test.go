@@ -147,6 +147,8 @@ func TestTransactionThatSurvivesAFailoverCommitsUnreplaced(t *testing.T) {
 			top.Publisher.MustExec(t, getPaymentSQL(1))
 			top.RequireConverged(t)
 			xid := subscriber.MustQueryText(t, "SELECT transaction FROM pg_prepared_xacts")
+			// The proof reads the WAL from the recorded LSN, and the standby has none before the checkpoint of its base backup.
+			waitForRecordedCheckpoint(t, subscriber, "wal_lsn >= (SELECT redo_lsn FROM pg_control_checkpoint())")
 			subscriber.Applier.Kill()
 			subscriber.MustExec(t, "CREATE TABLE padding AS SELECT generate_series(1, 50000); SELECT pg_switch_wal()")
 			flushToStandby(t, subscriber, standby)
