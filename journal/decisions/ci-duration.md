@@ -79,6 +79,25 @@ The test awaited 16 such writes in a row, each of which could multiply the age b
 - We kept the scripts' calls of `sleep`. In those that we read, the duration is the trigger, or lets a wrong action happen, or awaits something that no command shows. None has failed a run.
 - A failed setup fails the run. None of 687 setups failed in a whole run at a load of up to 70.
 - An unexpected pass does not fail the run. Two open scripts passed in that run: one depends on a race, and the other on a peak of memory.
+- `TestTransactionThatSurvivesAFailoverCommitsUnreplaced` killed the applier within one poll of a base backup's end. The recorded LSN then preceded the standby's first WAL segment, so the applier lacked
+  its proof, and prepared the transaction again, as P3 allows. With the monitor's first record delayed by 5 s, both subtests failed in that way. The test now awaits that record, and passed 3 of 3 runs with the delay.
+  Our first guess, a lock conflict after the first copy, came from the log line of the rollback, which names locks for every cause.
+
+## A more sensitive race detector
+
+A scenario failed once with [a data race](../bugs/connection-state-race.md). Go's detector reports only accesses without any order between them, and it counts two things as order that the applier does not rely on:
+every write to a socket precedes every later read of any socket, and `sync.Pool` orders the users of a reused object. A goroutine that runs queries is therefore ordered after almost everything.
+
+`GOFLAGS=-overlay=FILE` replaces files of the standard library for the tests and for the daemons that they build:
+
+| File | Change |
+|---|---|
+| `syscall/syscall_unix.go` | Delete the lines that pass `&ioSync` to package `race`. |
+| `sync/pool.go` | Make `Put` discard every object, instead of one in four. |
+| `net/net.go`, optionally | Sleep for up to 150 ms in one of 100 calls of `Read` and `Write`. |
+
+The scenario passed 2 of 2 runs without the overlay, and failed 3 of 3 with its first two changes. After the fix, about 230 scenarios ran with all three changes without a report.
+CI does not use the overlay, because it depends on the source of one Go release.
 
 ## One library for the scripts
 
