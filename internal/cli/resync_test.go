@@ -27,3 +27,19 @@ func TestResyncShowsNoVerdictBeforeEarlierCommits(t *testing.T) {
 	topology.RequireNoError(t, subscriber.Applier.Start())
 	top.RequireConverged(t)
 }
+
+func TestCheckAcceptsRowsThatResyncReplaces(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, topology.Options{
+		Schema:        "CREATE TABLE item (id int PRIMARY KEY)",
+		PublisherSQL:  "INSERT INTO item VALUES (1); CREATE PUBLICATION everything FOR TABLE item",
+		Subscriptions: []topology.Subscription{{Name: "replica", Publications: []string{"everything"}}},
+	})
+	top.RequireConverged(t)
+	topology.RequireNoError(t, top.Subscribers[0].Applier.Stop(t.Context()))
+	top.MustRunCommand(t, "resync", "replica")
+	requireCommand(t, top, "check", 0)
+	// A dropped subscription starts no copy until the next resync.
+	top.MustRunCommand(t, "drop", "replica")
+	requireCommand(t, top, "check", 7, "public.item has rows on the subscriber")
+}

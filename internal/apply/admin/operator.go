@@ -86,6 +86,8 @@ type Progress struct {
 	AppliedLSN pg.LSN
 	NeedsCopy  bool
 	Prepared   []protocol.PreparedTransaction // including those prepared ahead of AppliedLSN
+	// IsResyncPending reports that the outstanding initial copy follows a resync, and so replaces the tables' rows.
+	IsResyncPending bool
 }
 
 // ReadProgress reads the subscription's state from its subscriber, and changes nothing. It fails with
@@ -107,6 +109,7 @@ func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Prog
 		state = status.IncludeAdopted(state, adopted)
 		*progress = Progress{Generation: state.Generation, AppliedLSN: state.Position.LSN, Prepared: status.ListPrepared(state, math.MaxInt)}
 		progress.NeedsCopy = len(state.CopyTables)+len(state.ListUnprepared()) > 0
+		progress.IsResyncPending = state.Generation == 0 && s.MayReplaceRows && !s.IsDropped
 		return nil
 	})
 	if errors.Is(err, errNotStarted) {

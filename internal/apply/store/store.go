@@ -103,7 +103,8 @@ func Inspect(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 		return nil, err
 	}
 	store := &Store{Conn: conn}
-	err = conn.QueryRow(ctx, "SELECT id, format_version FROM pgfanout.subscriptions WHERE name = $1", name).Scan(&store.ID, &store.formatVersion)
+	err = conn.QueryRow(ctx, "SELECT id, format_version, may_replace_rows, is_dropped FROM pgfanout.subscriptions WHERE name = $1", name).
+		Scan(&store.ID, &store.formatVersion, &store.MayReplaceRows, &store.IsDropped)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return nil, nil

@@ -159,7 +159,7 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 			c.addEncodedFinding(SeverityError, failure.DescribeError(reason, s.Name), "")
 			continue
 		}
-		if err = c.checkSubscriberComparison(ctx, conn, existing[index].Name); err == nil && progress.Generation == 0 {
+		if err = c.checkSubscriberComparison(ctx, conn, existing[index].Name); err == nil && progress.Generation == 0 && !progress.IsResyncPending {
 			err = c.checkEmptiness(ctx, conn, existing[index].Name)
 		}
 		if err != nil {
