@@ -72,7 +72,7 @@ func (c *campaign) isStopPermitted(index int, state, cause string) bool {
 	if state == "lost" {
 		return c.mayBeLost[index]
 	}
-	if c.isRewound[index] && keptRowsStopPattern.MatchString(cause) {
+	if c.isRewound[index] && c.subscriptions[index].KeepsPartitions && keptRowsStopPattern.MatchString(cause) {
 		return true
 	}
 	return c.permittedStops[index] != nil && c.permittedStops[index].MatchString(cause)

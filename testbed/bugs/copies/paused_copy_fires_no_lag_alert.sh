@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Promise: M3 (an alert fires on lag above 60 s). The times of the rules are divided by 20; see start_prometheus.
-# Trigger: a row filter is narrowed, as when a region is split. The automatic copy pauses the stream, and lasts longer than the
+# Trigger: a row filter gets an expression that does not imply the earlier one. The automatic copy pauses the stream, and lasts longer than the
 #   rule's threshold and "for" together. CONTROL=1 causes the same lag by a slow replica trigger instead.
 # Expected: an alert fires, because the subscriber's readers get no commit of any table meanwhile.
 # Actual: no alert is even pending, /readyz is 200 and `status` exits with 0, however long the pause is.
@@ -22,7 +22,8 @@ else
   query_publisher "ALTER PUBLICATION p SET TABLE orders WHERE (region % 100 = 0), payments"
 fi
 query_publisher "INSERT INTO payments SELECT generate_series(1, 100)"
-wait_until 45 has_series 'ALERTS{alertstate="firing"}' || has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM payments" 101 ||
+wait_until 45 has_series 'ALERTS{alertstate="firing"}' ||
   record_fault "no alert fires 45 s (15 min at the rules' scale) after a commit that has not arrived"
+has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM payments" 1 || fail_setup "the commit has arrived, so the stream did not lag"
 echo "state: $(get_status_field state), /readyz: $(get_readiness "$APPLIER_METRICS"), last_entry_age_seconds: $(get_metric "$APPLIER_METRICS" pgfanout_apply_last_entry_age_seconds), alerts: $(list_alerts)"
 exit_with_result
