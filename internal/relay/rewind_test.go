@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/protocol"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
@@ -202,6 +203,25 @@ func TestRewindRevertsInsertions(t *testing.T) {
 	f.whole.MustExec(t, "DELETE FROM archive WHERE id IN (1, 5)")
 	f.RequireConverged(t)
 	waitForStatus(t, f.Relays[0], "no erased log", func(status *protocol.Status) bool { return len(status.Relay.ErasedRanges) == 0 })
+}
+
+// The new primary's commit has a lower LSN than the subscriber's erased position.
+func TestErasedPositionConfirmsNoLSNOfLaterTimeline(t *testing.T) {
+	t.Parallel()
+	f := startRewindFixture(t, 1, false)
+	f.eraseCommits("SELECT pg_logical_emit_message(true, 'test', repeat('x', 4 << 20))", "INSERT INTO untouched VALUES (1)")
+	f.execEach("INSERT INTO untouched VALUES (2)")
+	lsn := f.Publisher.MustQueryText(t, "pg_current_wal_flush_lsn()")
+	f.requireText("true", "SELECT pgfanout.get_applied_lsn(timeline => 1) > '"+lsn+"'")
+	f.requireText("", "SELECT pgfanout.get_applied_lsn(timeline => 2)")
+	waitSQL := "CALL pgfanout.wait_for_lsn('" + lsn + "', '%s', timeline => 2)"
+	if err := f.whole.Exec(t.Context(), fmt.Sprintf(waitSQL, "0")); !sqlconn.HasErrorCode(err, "57014") {
+		t.Fatalf("wait_for_lsn: expected SQLSTATE 57014, actual %v", err)
+	}
+	f.MustRunCommand(t, "resync", "whole", "--rewind")
+	f.finishRewind()
+	f.whole.MustExec(t, fmt.Sprintf(waitSQL, "1 min"))
+	f.requireText("2", "SELECT string_agg(id::text, ' ') FROM untouched")
 }
 
 const codeExchangeSQL = "UPDATE shipment SET code = NULL WHERE id = 1; UPDATE shipment SET code = 'code 1' WHERE id = 2; UPDATE shipment SET code = 'code 2' WHERE id = 1"

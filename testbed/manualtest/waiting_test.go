@@ -12,5 +12,9 @@ func TestWaiting(t *testing.T) {
 			return []string{expected}
 		}
 	}
-	runScenarios(t, "docs/waiting.md", map[string]func(*scenario) []string{"Wait for a commit": setUp(" new\n"), "Wait for a prepared transaction": setUp(" payment_43\n")})
+	runScenarios(t, "docs/waiting.md", map[string]func(*scenario) []string{
+		"Wait for a commit":                       setUp(" new\n"),
+		"Wait for a prepared transaction":         setUp(" payment_43\n"),
+		"Wait across a failover of the publisher": setUp(" shipped\n"),
+	})
 }

@@ -1,5 +1,6 @@
 -- Returns the publisher's LSN up to which the caller's snapshot has all commits of the slice, or NULL while a copy is pending.
-CREATE OR REPLACE FUNCTION pgfanout.get_applied_lsn(subscription text DEFAULT NULL) RETURNS pg_lsn LANGUAGE plpgsql STABLE SECURITY DEFINER
+-- It also returns NULL while the position is on an earlier timeline than timeline, because a failover may have erased that position and reused its LSN.
+CREATE OR REPLACE FUNCTION pgfanout.get_applied_lsn(subscription text DEFAULT NULL, timeline bigint DEFAULT NULL) RETURNS pg_lsn LANGUAGE plpgsql STABLE SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     ids constant bigint[] := ARRAY(SELECT id FROM pgfanout.subscriptions WHERE name = subscription OR subscription IS NULL AND NOT is_dropped);
@@ -18,7 +19,7 @@ BEGIN
     IF NOT FOUND THEN
         RETURN NULL;
     END IF;
-    -- The LSN is the third varint of a record; see appendRecord.
+    -- The timeline and the LSN are the second and the third varint of a record; see appendRecord.
     FOR field_number IN 1..3 LOOP
         value := 0;
         shift := 0;
@@ -28,13 +29,16 @@ BEGIN
             byte_index := byte_index + 1;
             EXIT WHEN get_byte(encoded, byte_index - 1) < 128;
         END LOOP;
+        IF field_number = 2 AND value < timeline THEN
+            RETURN NULL;
+        END IF;
     END LOOP;
     RETURN format('%s/%s', to_hex((value >> 32) & 4294967295), to_hex(value & 4294967295));
 END $$;
 
 -- Returns once get_applied_lsn has reached lsn. It commits before each check, because a function would keep its snapshot.
 -- That excludes a SET clause, but the procedure has only its caller's privileges.
-CREATE OR REPLACE PROCEDURE pgfanout.wait_for_lsn(lsn pg_lsn, timeout interval, subscription text DEFAULT NULL) LANGUAGE plpgsql AS $$
+CREATE OR REPLACE PROCEDURE pgfanout.wait_for_lsn(lsn pg_lsn, timeout interval, subscription text DEFAULT NULL, timeline bigint DEFAULT NULL) LANGUAGE plpgsql AS $$
 DECLARE
     deadline constant timestamptz := pg_catalog.clock_timestamp() + timeout;
     -- An insert LSN can follow the header of an empty page. No other record ends in the first 40 bytes of a page unless it spans the page's start.
@@ -48,11 +52,13 @@ BEGIN
     END IF;
     LOOP
         COMMIT;
-        applied := pgfanout.get_applied_lsn(subscription);
+        applied := pgfanout.get_applied_lsn(subscription, timeline);
         EXIT WHEN applied >= awaited;
         IF pg_catalog.clock_timestamp() >= deadline THEN
             RAISE query_canceled USING MESSAGE = pg_catalog.format('the subscriber has not reached LSN %s within %s', lsn, timeout),
-                DETAIL = coalesce('Its applied LSN is ' || applied || '.', 'A copy is pending.'), HINT = '`pgfanout status` shows the cause of a delay.';
+                DETAIL = coalesce('Its applied LSN is ' || applied || '.',
+                    CASE WHEN pgfanout.get_applied_lsn(subscription) IS NULL THEN 'A copy is pending.' ELSE pg_catalog.format('It has not reached timeline %s.', timeline) END),
+                HINT = '`pgfanout status` shows the cause of a delay.';
         ELSIF pg_catalog.clock_timestamp() >= notification_time AND NOT pg_catalog.pg_is_in_recovery() THEN
             NOTIFY pgfanout_waiter; -- see monitor/waiters.go
             notification_time := pg_catalog.clock_timestamp() + interval '500 ms';
