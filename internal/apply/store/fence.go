@@ -32,7 +32,15 @@ const terminationTimeout = 5 * time.Second
 // StartSession joins the store's own connection, and lets others join for as long as that lasts.
 func (s *Store) StartSession(ctx context.Context, epoch Epoch) error {
 	s.sessionLockKey = s.ID.getLockKey(lockFence, 1+rand.Int64N(1<<lockValueBits-1))
-	if err := s.Conn.QueryRow(ctx, "SELECT "+positionsFileSQL+"::text FROM pg_catalog.pg_advisory_lock($1)", s.sessionLockKey).Scan(&s.positionsFile); err != nil {
+	key := s.ID.getLockKey(lockFence, 0)
+	var canJoin bool
+	err := s.Conn.QueryRow(ctx, "SELECT "+positionsFileSQL+"::text, pg_catalog.pg_try_advisory_xact_lock_shared($2) FROM pg_catalog.pg_advisory_lock($1)",
+		s.sessionLockKey, key).Scan(&s.positionsFile, &canJoin)
+	// An earlier applier that was paused or cut off in its recovery would keep the fence. Unlike an operator's command, it has also joined.
+	if err == nil && !canJoin {
+		_, err = s.terminateLockHolders(ctx, lockKeyExpression+" = $1 AND (SELECT epoch FROM pgfanout.subscriptions WHERE id = $2) <= $3", key, s.ID, epoch)
+	}
+	if err != nil {
 		return err
 	}
 	return s.Join(ctx, s.Conn, epoch)
@@ -102,18 +110,10 @@ func (s *Store) Fence(ctx context.Context, epoch Epoch) error {
 		case epoch != 0 && current > epoch:
 			return ErrSuperseded
 		}
-		// A default role need not have the privileges of its login.
-		rows, _ := s.Conn.Query(ctx, `SELECT (SELECT pg_catalog.set_config('role', 'none', true) FROM pg_catalog.pg_stat_get_activity(l.pid) WHERE NOT pg_catalog.pg_has_role(usesysid, 'USAGE')
-				AND pg_catalog.pg_has_role(session_user, usesysid, 'USAGE')), pg_catalog.pg_terminate_backend(pid), pid FROM pg_catalog.pg_locks l
-			WHERE `+advisoryLockCondition+` AND granted AND mode = 'ShareLock' AND pid <> pg_catalog.pg_backend_pid()
-			AND (`+lockKeyExpression+` = $1 OR `+lockKeyExpression+` BETWEEN $2 AND $3 AND `+lockKeyExpression+` <> $4)`,
+		pids, err := s.terminateLockHolders(ctx, lockKeyExpression+" = $1 OR "+lockKeyExpression+" BETWEEN $2 AND $3 AND "+lockKeyExpression+" <> $4",
 			key, s.ID.getLockKey(lockDetached, 0), s.ID.getLockKey(lockDetached, lockValueMask), s.getDetachedLockKey(epoch))
-		pids, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (pid int32, err error) {
-			err = row.Scan(nil, nil, &pid)
-			return pid, err
-		})
 		if err != nil {
-			return fmt.Errorf("terminate the previous applier's connections: %w", err)
+			return err
 		}
 		if isLocked && len(pids) == 0 {
 			_, err = s.Conn.Exec(ctx, "UPDATE pgfanout.subscriptions SET epoch = $2 WHERE id = $1 AND epoch < $2", s.ID, epoch)
@@ -130,6 +130,22 @@ func (s *Store) Fence(ctx context.Context, epoch Epoch) error {
 		}
 		time.Sleep(5 * time.Millisecond)
 	}
+}
+
+// terminateLockHolders signals the other backends that share an advisory lock which satisfies condition, and returns their process IDs.
+func (s *Store) terminateLockHolders(ctx context.Context, condition string, arguments ...any) ([]int32, error) {
+	// A default role need not have the privileges of its login.
+	rows, _ := s.Conn.Query(ctx, `SELECT (SELECT pg_catalog.set_config('role', 'none', true) FROM pg_catalog.pg_stat_get_activity(l.pid) WHERE NOT pg_catalog.pg_has_role(usesysid, 'USAGE')
+			AND pg_catalog.pg_has_role(session_user, usesysid, 'USAGE')), pg_catalog.pg_terminate_backend(pid), pid FROM pg_catalog.pg_locks l
+		WHERE `+advisoryLockCondition+` AND granted AND mode = 'ShareLock' AND pid <> pg_catalog.pg_backend_pid() AND (`+condition+")", arguments...)
+	pids, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (pid int32, err error) {
+		err = row.Scan(nil, nil, &pid)
+		return pid, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("terminate the previous applier's connections: %w", err)
+	}
+	return pids, nil
 }
 
 // Unfence lets further connections join.

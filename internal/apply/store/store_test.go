@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -30,6 +31,45 @@ func TestJoinFailsAfterSessionIsFenced(t *testing.T) {
 	if err := applier.Join(ctx, server.ConnectForTest(t, "postgres"), epoch); !errors.Is(err, errSessionEnded) {
 		t.Fatalf("Join after Fence: expected %v, actual %v", errSessionEnded, err)
 	}
+}
+
+// An applier holds the fence during its recovery, and its backend outlasts a pause or the loss of its machine.
+func TestSessionEndsOnlyFenceOfEarlierApplier(t *testing.T) {
+	t.Parallel()
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	ctx := t.Context()
+	openStore := func() *Store {
+		s, err := Open(ctx, server.ConnectForTest(t, "postgres"), "copy")
+		topology.RequireNoError(t, err)
+		pgserver.MustExec(t, s.Conn, "SET lock_timeout = '30s'")
+		return s
+	}
+	startRecovery := func() (*Store, Epoch) {
+		s := openStore()
+		epoch, err := s.ClaimEpoch(ctx, nil)
+		topology.RequireNoError(t, err)
+		topology.RequireNoError(t, s.StartSession(ctx, epoch))
+		topology.RequireNoError(t, s.Fence(ctx, epoch))
+		return s, epoch
+	}
+	requireWait := func(holder *Store, epoch Epoch) {
+		t.Helper()
+		s := openStore()
+		pgserver.MustExec(t, s.Conn, "SET lock_timeout = '10ms'")
+		if err := s.StartSession(ctx, epoch); !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+			t.Fatalf("StartSession: expected a lock timeout, actual %v", err)
+		}
+		topology.RequireNoError(t, holder.Unfence(ctx))
+	}
+	paused, pausedEpoch := startRecovery()
+	successor, successorEpoch := startRecovery()
+	if paused.Conn.Ping(ctx) == nil {
+		t.Fatal("expected the end of the paused applier's connection")
+	}
+	requireWait(successor, pausedEpoch)
+	operator := openStore()
+	topology.RequireNoError(t, operator.Fence(ctx, 0))
+	requireWait(operator, successorEpoch)
 }
 
 // A waiter that polls gives up after a while, which would restart a slow batch forever.
