@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -70,6 +72,26 @@ func TestPromoteRemovesAFenceThatItCannotComplete(t *testing.T) {
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
 	requireCommand(t, top, "promote replica", 0, "ready for writes")
 	waitForValue(t, top.Subscribers[0].Database, "SELECT count(*) FROM event", "2")
+}
+
+// The server logs each wait in which its deadlock detector has run. That detector would write beyond its array here.
+func TestFenceRunsNoDeadlockCheckBehindManyPreparedTransactions(t *testing.T) {
+	t.Parallel()
+	options := newOptions("CREATE TABLE event (region int, id int, PRIMARY KEY (region, id))")
+	options.PublisherSQL = "CREATE PUBLICATION everything FOR TABLE event WHERE (region = 1)"
+	options.PublisherOptions.Settings = map[string]string{"max_connections": "40", "log_lock_waits": "on"}
+	top := topology.StartForTest(t, options)
+	top.RequireConverged(t)
+	conn := top.Publisher.ConnectForTest(t)
+	for id := range 100 {
+		pgserver.MustExec(t, conn, fmt.Sprintf("BEGIN; INSERT INTO event VALUES (2, %d); PREPARE TRANSACTION '%[1]d'", id))
+	}
+	waitForWriterRefusal(t, top, "100 transactions keep locks")
+	log, err := os.ReadFile(top.Publisher.Server.LogPath)
+	topology.RequireNoError(t, err)
+	if strings.Contains(string(log), "still waiting for ShareRowExclusiveLock") {
+		t.Errorf("expected no deadlock check in the publisher's log, actual:\n%s", log)
+	}
 }
 
 // An event trigger delays the fence after every other check.

@@ -48,6 +48,25 @@ The planner has no statistics on `pg_locks`, and joined it to `pg_prepared_xacts
 
 From the start of the process to the first new row took 103 to 144 ms with none, and 225 to 368 ms with 5,000 that had each written four tables.
 
+## The server's deadlock detector
+
+`FindLockCycleRecurse` in `deadlock.c` appends each holder of a conflicting lock to `visitedProcs`, which has `MaxBackends` elements and only an `Assert` as its bound. Prepared transactions are holders but no backends.
+The search runs once in every backend that has waited for `deadlock_timeout`, and follows the queue, so a reader behind a waiting `ALTER TABLE` overflows its own array too. An overflow need not crash at once.
+
+An independent test reached such a wait in four ways. The lock watcher cancels no wait while a running process also holds the lock, so followed DDL, `TRUNCATE` and a copy each waited without a limit.
+The write fence set `deadlock_timeout = 100ms` on the publisher, and then waited for 500 ms.
+
+| Option | Result |
+|---|---|
+| A long `deadlock_timeout` in pgfanout's sessions | Rejected. It needs a privilege, and does not protect the queries that queue behind the request. |
+| The watcher cancels earlier | Rejected. A paused or killed applier cancels nothing. |
+| `lock_timeout` in all sessions | Rejected. Batches wait for each other on advisory locks, and only the deadlock check cancels an autovacuum. |
+| Release all prepared transactions before any DDL | Rejected. That costs 4 s for each `TRUNCATE` of an unrelated table. |
+| **`sqlconn.LimitLockWaitsSQL`: a quarter of `deadlock_timeout`, only while an overflow is possible** | Chosen. A timeout counts as a conflict with unknown blockers, so the third attempt releases all and waits as before. |
+
+Two cases remain. A query that has queued for exactly `deadlock_timeout` behind an entry's *granted* lock can run its check during that entry's short wait for a second table; only `NOWAIT` would exclude that,
+and followed DDL has no such option. The swap of a copy and the upgrade of an earlier release's tables have fixed timeouts of 100 and 250 ms, which assume a larger `deadlock_timeout`.
+
 ## A second independent review
 
 Twelve kinds of prepared DDL were each followed by rows, DDL or a copy of other tables: live, after a restart, and in a backlog. All 108 cases passed. Another

@@ -21,6 +21,7 @@ import (
 	"pgfanout/internal/apply/tablecache"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
@@ -371,6 +372,7 @@ func (w *copyWriter) installTables(isDeferred func(int) bool) error {
 		for _, sql := range staged.ListBarrierStatements() {
 			w.writer.Conn.Queue(sql)
 		}
+		w.writer.Conn.Queue(sqlconn.LimitLockWaitsSQL)
 		w.precedesBarrier = false
 		for _, runStep := range w.afterBarrier {
 			if err := runStep(); err != nil {

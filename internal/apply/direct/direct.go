@@ -19,6 +19,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
@@ -100,6 +101,25 @@ func describeLockConflict(w *entryWriter, err error, blockingLSN pg.LSN) *sessio
 	return stop
 }
 
+// isLimitedLockWait reports whether err is a lock timeout while sqlconn.LimitLockWaitsSQL has an effect.
+func isLimitedLockWait(w *entryWriter, err error) (isLimited bool) {
+	return sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) && w.RunWithTimeout(func(ctx context.Context) error {
+		return w.Store.Conn.QueryRow(ctx, "SELECT "+sqlconn.CanOverflowDeadlockDetectorSQL).Scan(&isLimited)
+	}) == nil && isLimited
+}
+
+// describeLimitedLockWait returns a conflict with unknown blockers, after which the sequencer releases all prepared
+// transactions. The next wait then has no limit, so it can cancel an autovacuum and pass overlapping queries.
+// A PREPARE releases none, and is only repeated.
+func describeLimitedLockWait(w *entryWriter, err error) error {
+	stop := sessionerror.NewStop(w.header, w.describeStatement(err), failure.New(failure.CodeLockWait,
+		"the applier repeats a short wait for a lock, because a long wait behind the subscriber's many prepared transactions could crash that server"))
+	if w.header.Kind == entry.Prepare || w.sequencer.GetPreparedCount() == 0 {
+		return stop
+	}
+	return &order.LockConflict{HasDDL: true, Cause: stop}
+}
+
 func (d *Applier) describeFailure(w *entryWriter, err error) error {
 	if missing, isMissing := errors.AsType[*target.MissingExecutorError](err); isMissing {
 		return cmp.Or(w.tables.RunWithTimeout(func(ctx context.Context) error { return missing.CreateExecutor(ctx, w.tables.Store.Conn) }), order.NewRestart("%v", missing))
@@ -120,6 +140,9 @@ func (d *Applier) describeFailure(w *entryWriter, err error) error {
 	}
 	if w.SessionContext.Err() != nil || d.Buffer.Stream.HasFailed || !sessionerror.IsRejection(err) {
 		return err
+	}
+	if (d.hasDDL || header.Kind == entry.Copy) && isLimitedLockWait(w, err) {
+		return describeLimitedLockWait(w, err)
 	}
 	_, isServerError := errors.AsType[*pipeline.StatementError](err)
 	if isServerError && !w.isRowByRow && header.Kind != entry.Copy {
@@ -198,6 +221,9 @@ func (d *Applier) beginTransaction(w *entryWriter, isInDoubt bool) error {
 	}
 	if isInDoubt {
 		w.writer.Conn.Queue(store.MarkInDoubtSQL)
+	}
+	if w.header.Kind == entry.Copy {
+		w.writer.Conn.Queue(sqlconn.LimitLockWaitsSQL)
 	}
 	for _, buffered := range d.Buffer.Buffered.Changes {
 		if buffered.Truncation != nil {

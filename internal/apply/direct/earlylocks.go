@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
@@ -16,13 +17,17 @@ func (w *entryWriter) lockFirstTables(message entry.Message) error {
 	if w.lockOrder == nil || w.writer == nil {
 		return nil
 	}
+	if err := w.sendPart(); err != nil {
+		return err
+	}
+	w.writer.Conn.Queue(sqlconn.LimitLockWaitsSQL)
 	names := w.lockOrder.TakeTables()
 	w.lockOrder = nil
 	if w.hasEarlyLocks = len(names) > 0; !w.hasEarlyLocks {
 		return nil
 	}
 	altered, err := entry.ListAlteredTables(message, func(id schema.TableID) schema.TableName { return cmp.Or(w.tables.GetSource(id), &schema.Table{}).Name })
-	if err = cmp.Or(err, w.sendPart()); err != nil {
+	if err != nil {
 		return err
 	}
 	var rows []string

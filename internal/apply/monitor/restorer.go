@@ -38,7 +38,7 @@ func (r *ObjectRestorer) RestoreObjects() error {
 	records := &store.Store{ID: r.Connector.Store.ID, Conn: conn}
 	for hasObjects := true; hasObjects && err == nil; {
 		err = cmp.Or(task.Sleep(ctx, pendingStatementInterval), pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return r.restoreAbandoned(ctx, records) }))
-		if err == nil {
+		if err == nil || sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 			hasObjects, err = records.HasDroppedObjects(ctx)
 		}
 	}
@@ -52,6 +52,9 @@ func (r *ObjectRestorer) RestoreObjects() error {
 
 func (r *ObjectRestorer) restoreAbandoned(ctx context.Context, records *store.Store) error {
 	objects, err := records.LockAbandonedObjects(ctx, r.GetAppliedLSN())
+	if err == nil && len(objects) > 0 {
+		_, err = records.Conn.Exec(ctx, sqlconn.LimitLockWaitsSQL)
+	}
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/sqlconn"
 )
 
 // Statement is operations on one table that can run as one SQL statement, or a TRUNCATE.
@@ -23,7 +24,9 @@ type Statement struct {
 // Queue queues the statement on the connection of writer, as one or more SQL statements.
 func (s *Statement) Queue(writer *target.Writer) error {
 	if s.truncation != nil {
+		writer.Conn.Queue(sqlconn.LimitLockWaitsSQL)
 		writer.WriteTruncation(s.truncation)
+		writer.Conn.Queue("SET LOCAL lock_timeout = 0") // a batch waits for earlier batches on advisory locks
 		return nil
 	}
 	return writer.Write(s.Table, s.Operations, s.IsRowByRow)

@@ -28,6 +28,8 @@ import (
 // functionsName is the name under which the history table holds the digest of the functions.
 const functionsName = "functions"
 
+const lockTimeoutSQL = "SET LOCAL lock_timeout = '1s';" + sqlconn.LimitLockWaitsSQL
+
 // Schema describes the objects of one role, publisher or subscriber. A database can have both roles.
 type Schema struct {
 	// Files holds migrations/*.sql and functions/*.sql.
@@ -98,7 +100,7 @@ func (s *Schema) applyPendingSteps(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	// CREATE SCHEMA IF NOT EXISTS would need the CREATE privilege on the database even if the schema exists.
-	_, err = conn.Exec(ctx, sqlconn.FormatEventTriggerSuppression(true)+`SET LOCAL lock_timeout = '1s'; SET LOCAL default_table_access_method = heap;
+	_, err = conn.Exec(ctx, sqlconn.FormatEventTriggerSuppression(true)+lockTimeoutSQL+`; SET LOCAL default_table_access_method = heap;
 		DO $$ BEGIN
 			IF NOT EXISTS (SELECT FROM pg_catalog.pg_namespace WHERE nspname = 'pgfanout') THEN CREATE SCHEMA pgfanout; END IF;
 		END $$;
@@ -158,8 +160,8 @@ func (s *Schema) applyStep(ctx context.Context, conn *pgx.Conn, next step) error
 }
 
 func (s *Schema) applyOptionalStep(ctx context.Context, conn *pgx.Conn, next step) error {
-	_, err := conn.Exec(ctx, "DO "+pg.QuoteLiteral(fmt.Sprintf(`BEGIN SET LOCAL lock_timeout = '10ms'; EXECUTE %s; SET LOCAL lock_timeout = '1s';
-		INSERT INTO pgfanout.%s VALUES (%s, ''); EXCEPTION WHEN lock_not_available THEN END`, pg.QuoteLiteral(next.sql), s.HistoryTable, pg.QuoteLiteral(next.name))))
+	_, err := conn.Exec(ctx, "DO "+pg.QuoteLiteral(fmt.Sprintf(`BEGIN SET LOCAL lock_timeout = '10ms'; EXECUTE %s; EXECUTE %s;
+		INSERT INTO pgfanout.%s VALUES (%s, ''); EXCEPTION WHEN lock_not_available THEN END`, pg.QuoteLiteral(next.sql), pg.QuoteLiteral(lockTimeoutSQL), s.HistoryTable, pg.QuoteLiteral(next.name))))
 	return err
 }
 

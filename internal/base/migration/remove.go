@@ -65,7 +65,7 @@ func (s *Schema) Remove(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	script := s.LockSQL + "; SET LOCAL lock_timeout = '10s';" + sqlconn.FormatEventTriggerSuppression(true)
+	script := s.LockSQL + "; SET LOCAL lock_timeout = '10s';" + sqlconn.LimitLockWaitsSQL + ";" + sqlconn.FormatEventTriggerSuppression(true)
 	if functionNames := listFunctionNames(functions); len(functionNames) > 0 {
 		script += fmt.Sprintf(dropFunctionsSQL, strings.Join(append(functionNames, s.FormerFunctions...), ","))
 	}

@@ -11,6 +11,7 @@ import (
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
@@ -158,6 +159,9 @@ func removeUnvalidatedNotNull(ctx context.Context, publisher *pgx.Conn, changes 
 // Execute runs the plan in one transaction.
 func (p *Plan) Execute(ctx context.Context, subscriber *pgx.Conn) error {
 	return pgx.BeginFunc(ctx, subscriber, func(pgx.Tx) error {
+		if _, err := subscriber.Exec(ctx, sqlconn.LimitLockWaitsSQL); err != nil {
+			return err
+		}
 		for _, statement := range p.Statements {
 			if _, err := ddl.Execute(ctx, subscriber, statement); err != nil {
 				return fmt.Errorf("%s: %w", statement.SQL, err)

@@ -26,9 +26,10 @@ const (
 )
 
 // settingsSQL starts each step. A commit that awaited a standby would hold its locks meanwhile. A lock request cancels
-// an autovacuum only after deadlock_timeout.
+// an autovacuum only after deadlock_timeout, which a wait must not reach behind many prepared transactions.
 var settingsSQL = `SET LOCAL search_path = pg_catalog; SET LOCAL standard_conforming_strings = on; SET LOCAL synchronous_commit = local;
-SELECT set_config('deadlock_timeout', '100ms', true) WHERE has_parameter_privilege('deadlock_timeout', 'SET');
+` + sqlconn.LimitLockWaitsSQL + `;
+SELECT set_config('deadlock_timeout', '100ms', true) WHERE has_parameter_privilege('deadlock_timeout', 'SET') AND current_setting('lock_timeout') = '0';
 ` + sqlconn.FormatEventTriggerSuppression(true)
 
 // step is one transaction on the publisher.
@@ -64,7 +65,7 @@ func (s step) execute(ctx context.Context, conn *pgx.Conn) error {
 func (s step) run(ctx context.Context, conn *pgx.Conn, deadline time.Time) error {
 	for {
 		stepErr := s.execute(ctx, conn)
-		if code := sqlconn.GetErrorCode(stepErr); ctx.Err() != nil || code != codeQueryCanceled && code != codeDeadlockDetected {
+		if ctx.Err() != nil || !sqlconn.HasErrorCode(stepErr, codeQueryCanceled, codeDeadlockDetected, sqlconn.CodeLockNotAvailable) {
 			return stepErr
 		}
 		holders, err := s.listLockHolders(ctx, conn)

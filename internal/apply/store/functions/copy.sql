@@ -157,6 +157,7 @@ BEGIN
             PERFORM set_config('lock_timeout', writer_lock_timeout, true);
             RETURN;
         EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+            IF requested = tables[1] AND SQLSTATE = '55P03' THEN RAISE; END IF; -- the caller's lock_timeout
             tables := requested || array_remove(tables, requested);
         END;
     END LOOP;
