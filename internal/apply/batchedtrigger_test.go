@@ -41,9 +41,35 @@ func applyVersions(t *testing.T, top *topology.Topology, first, last int) {
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
 }
 
+func declareRowLocal(t *testing.T, top *topology.Topology, functionNames ...string) {
+	t.Helper()
+	top.Subscribers[0].Keys = topology.Keys{"row_local_triggers": functionNames}
+	topology.RequireNoError(t, top.WriteConfig())
+}
+
+// Each query counts the publisher's transactions by their now().
+func TestUndeclaredTriggerGetsOneTimeForEachTransaction(t *testing.T) {
+	for name, c := range map[string]struct{ events, statements, countSQL string }{
+		"counter": {
+			"BEFORE UPDATE", "NEW.updated_at := now(); NEW.update_count := OLD.update_count + (OLD.updated_at IS DISTINCT FROM now())::int",
+			"SELECT sum(update_count) FROM item",
+		},
+		"audit":   {"AFTER UPDATE", formatAuditInsert("CURRENT_TIMESTAMP"), "SELECT count(DISTINCT context) FROM audit"},
+		"default": {"AFTER INSERT", formatAuditInsert("NULL"), "SELECT count(DISTINCT created_at) FROM item"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := start(t, versionedTableSQL, formatTriggerSchema(c.events, c.statements))
+			commitBacklog(t, top, formatVersions(1, 100))
+			topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+			requireText(t, subscriber.Database, c.countSQL, "100")
+		})
+	}
+}
+
 func TestTimestampTriggerSharesBatches(t *testing.T) {
 	top, subscriber := start(t, versionedTableSQL, formatTriggerSchema("BEFORE UPDATE", "NEW.updated_at := now(); NEW.update_count := OLD.update_count + 1")+
 		"; ALTER TABLE item ADD CHECK (updated_at >= created_at)")
+	declareRowLocal(t, top, "public.observe")
 	commitBacklog(t, top, "INSERT INTO item VALUES (0, 0)", "INSERT INTO item VALUES (-1, 0)", "UPDATE item SET transaction_number = 1 WHERE id = -1", formatVersions(1, 400))
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
 	requireText(t, subscriber.Database, "SELECT concat_ws(' ', sum(update_count), count(updated_at), count(DISTINCT xmin::text) < 50) FROM item", "401 21 t")
@@ -52,6 +78,7 @@ func TestTimestampTriggerSharesBatches(t *testing.T) {
 
 func TestAuditTriggerSharesBatchesInCommitOrder(t *testing.T) {
 	top, subscriber := start(t, versionedTableSQL, formatTriggerSchema("AFTER UPDATE", formatAuditInsert("now()")))
+	declareRowLocal(t, top, "public.observe")
 	commitBacklog(t, top, formatVersions(1, 400))
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
 	requireText(t, subscriber.Database, "SELECT concat_ws(' ', count(*) FILTER (WHERE number = transaction_number), count(DISTINCT (id, context)), count(DISTINCT xmin::text) < 100) FROM audit", "400 400 t")
@@ -91,8 +118,7 @@ func TestChangedObjectEndsTriggerBatches(t *testing.T) {
 
 func TestDeclaredTriggerSharesBatchesInRowOrder(t *testing.T) {
 	top, subscriber := start(t, versionedTableSQL, formatTriggerSchema("AFTER UPDATE", formatAuditInsert("current_user || pg_backend_pid()")))
-	subscriber.Keys = topology.Keys{"row_local_triggers": []string{"public.observe", "public.absent"}}
-	topology.RequireNoError(t, top.WriteConfig())
+	declareRowLocal(t, top, "public.observe", "public.absent")
 	commitBacklog(t, top, formatVersions(1, 400))
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
 	requireText(t, subscriber.Database, `SELECT concat_ws(' ', count(*) FILTER (WHERE context LIKE 'app%' AND transaction_number = id + 20 * (version - 1)), count(DISTINCT xid) < 50)
@@ -106,7 +132,7 @@ func TestDeclaredTriggerSharesBatchesInRowOrder(t *testing.T) {
 
 // The rows of a superuser's table are merged unless a change fires a trigger.
 func TestInsertTriggerSeesInsertedVersion(t *testing.T) {
-	top, subscriber := start(t, versionedTableSQL, formatTriggerSchema("AFTER INSERT", formatAuditInsert("NULL"))+"; REASSIGN OWNED BY app TO CURRENT_USER")
+	top, subscriber := start(t, versionedTableSQL, formatTriggerSchema("AFTER INSERT", formatAuditInsert("NULL"))+"; REASSIGN OWNED BY app TO CURRENT_USER; ALTER TABLE item DROP created_at")
 	commitBacklog(t, top, formatVersions(1, 100))
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
 	requireText(t, subscriber.Database, "SELECT concat_ws(' ', count(*) FILTER (WHERE transaction_number = id), count(DISTINCT xmin::text) < 50) FROM audit", "100 t")

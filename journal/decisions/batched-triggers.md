@@ -32,7 +32,13 @@ parses only statements, and lists each name in a position where SQL permits a fu
 | `now()` | The batch has one time, and such batches use one connection, so that the times increase. |
 | `now()` and a write | A batch also ends before a transaction that changes one of its rows again, so a history table never has two versions of a row with one time. |
 
-The shared `now()` is the one visible difference from separate transactions. It is still the start of the transaction that makes the row visible. No way was found to give a trigger another `now()`: the
+The two rows about `now()` apply only to a function that is also declared in `row_local_triggers`. At first they were the default, and an independent review reversed that. Release 0.4.0 promises that a transaction with
+a trigger is not batched, and `now()` identifies a transaction as `txid_current()` does. Of 100 transactions, a counter with the condition `OLD.updated_at IS DISTINCT FROM now()` counted 20, an audit table had 5 distinct times,
+and a `DEFAULT now()` beside an INSERT trigger had one. Permitting only `NEW.column := now()` would still merge transactions for a reader that groups, orders or pages by that column.
+A function `now()` earlier in `search_path`, with an offset for each row, was not built: it cannot replace `CURRENT_TIMESTAMP` or a default. The gains of the timestamp workloads below were measured
+before the reversal, on the path that the declaration now selects.
+
+The shared `now()` is still the start of the transaction that makes the row visible. No way was found to give a trigger another `now()`: the
 [offsets of defaults](time-defaults.md) replace the expression in the statement, and a trigger overwrites that value. A batch must not mix both kinds of time, or a row is updated before its insertion.
 
 Audit triggers on several tables of one transaction still need a statement at each change of the table, because their common order is visible. Only the declaration removes that order.

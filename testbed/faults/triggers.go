@@ -9,7 +9,7 @@ import (
 
 // triggersSQL gives a subscriber's tables to an ordinary role, with triggers whose transactions share batches.
 const triggersSQL = `;CREATE ROLE application; GRANT USAGE, CREATE ON SCHEMA history TO application;
-CREATE SCHEMA audit AUTHORIZATION application CREATE TABLE counter_changes (number bigserial, id integer, old_value bigint, new_value bigint, changed_at timestamptz DEFAULT now(),
+CREATE SCHEMA audit AUTHORIZATION application CREATE TABLE counter_changes (number bigserial, id integer, old_value bigint, new_value bigint, changed_at timestamptz DEFAULT clock_timestamp(),
 	xid xid8 DEFAULT history.get_local_xid(random()));
 CREATE FUNCTION audit.record_change() RETURNS trigger LANGUAGE plpgsql AS
 	'BEGIN INSERT INTO audit.counter_changes (id, old_value, new_value) VALUES (NEW.id, OLD.value, NEW.value); RETURN NULL; END';

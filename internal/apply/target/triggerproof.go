@@ -183,13 +183,14 @@ func formatNames(names []string) string {
 }
 
 // AllowBatchedTriggers sets the fields that Operation.IsBatched needs, before the first use of the table. It
-// treats the functions in rowLocalNames, which the operator has declared, like proven ones without effects.
+// treats the functions in rowLocalNames, which the operator has declared, like proven ones without effects. The transactions of a batch
+// share their start time, so a proven function that reads that time needs the declaration too, and keeps its other effects.
 func (t *Table) AllowBatchedTriggers(rowLocalNames []string) {
 	d := t.definition
 	if t.refusesMerge || len(t.DeferrableKeys) > 0 || t.IsHypertable() {
 		return
 	}
-	var unprovenKinds, declaredKinds, writingKinds, orderedBeforeKinds, orderedAfterKinds OperationKind
+	var unprovenKinds, declaredKinds, undeclaredKinds, writingKinds, orderedBeforeKinds, orderedAfterKinds OperationKind
 	for _, trigger := range d.triggers {
 		kinds := trigger.getKinds()
 		if t.IsPartitioned() && kinds.IsChange() {
@@ -198,11 +199,16 @@ func (t *Table) AllowBatchedTriggers(rowLocalNames []string) {
 		proof := d.triggerProofs[trigger.FunctionOID]
 		isBefore := trigger.Type&triggerBefore != 0
 		// A declared function could defer the trigger of another table, which would then fire at the end of the batch.
-		if trigger.IsSimple && slices.Contains(rowLocalNames, string(trigger.FunctionName)) && (proof != nil || !t.MayDeferTriggers) {
+		isDeclared := trigger.IsSimple && slices.Contains(rowLocalNames, string(trigger.FunctionName)) && (proof != nil || !t.MayDeferTriggers)
+		isProven := proof != nil && trigger.IsSimple && trigger.HasImmutableCondition && (!isBefore || kinds&(Insert|Update) == 0 || !t.mayChangeKeys(proof))
+		readsTime := isProven && proof.effects&effectTime != 0
+		if !isDeclared {
+			undeclaredKinds |= kinds
+		} else if !readsTime {
 			declaredKinds |= kinds
 			continue
 		}
-		if proof == nil || !trigger.IsSimple || !trigger.HasImmutableCondition || isBefore && kinds&(Insert|Update) != 0 && t.mayChangeKeys(proof) {
+		if !isProven || readsTime && !isDeclared {
 			unprovenKinds |= kinds
 			continue
 		}
@@ -225,7 +231,7 @@ func (t *Table) AllowBatchedTriggers(rowLocalNames []string) {
 	if t.SharedTimeKinds != 0 {
 		t.VersionedKinds = writingKinds
 	}
-	if timeDefaults, hasOtherDefaults := t.findTimeDefaults(); hasOtherDefaults {
+	if timeDefaults, hasOtherDefaults := t.findTimeDefaults(); hasOtherDefaults || timeDefaults != nil && undeclaredKinds&Insert != 0 {
 		unprovenKinds |= Insert
 	} else if timeDefaults != nil && t.QueryKinds&^declaredKinds&Insert != 0 {
 		t.SharedTimeKinds |= Insert

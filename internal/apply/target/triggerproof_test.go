@@ -78,13 +78,22 @@ func TestTriggersAreProvenBySourceAndCatalog(t *testing.T) {
 			source := *target.ItemSource
 			source.Identity, source.Columns = schema.IdentityKey, slices.Clone(source.Columns)
 			source.Columns[0].IsKey = true
-			table, err := target.Load(t.Context(), conn, &source)
-			if err != nil {
-				t.Fatal(err)
+			requireBatching := func(expected string, rowLocalNames ...string) *target.Table {
+				table, err := target.Load(t.Context(), conn, &source)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if table.AllowBatchedTriggers(rowLocalNames); describeBatching(table) != expected {
+					t.Errorf("%+v with declared functions %v: expected %q, actual %q", c, rowLocalNames, expected, describeBatching(table))
+				}
+				return table
 			}
-			if table.AllowBatchedTriggers(nil); describeBatching(table) != c.expected {
-				t.Errorf("%+v: actual %q", c, describeBatching(table))
+			var rowLocalNames []string
+			if strings.Contains(c.expected, "time") {
+				requireBatching("")
+				rowLocalNames = []string{"public.observe"}
 			}
+			table := requireBatching(c.expected, rowLocalNames...)
 			for _, sql := range table.ListTriggerGuards() {
 				pgserver.MustExec(t, conn, sql)
 			}
