@@ -32,7 +32,7 @@ const switchSeparator = "\nswitches "
 func encodeSlot(current slot.Slot) slot.Slot {
 	if current.State != slot.StateLost {
 		current.LostLSN = current.AnchorLSN
-		hasConsumer := current.Consumer != slot.ConsumerState{}
+		hasConsumer := !current.Consumer.IsEqual(slot.ConsumerState{})
 		if current.RewoundLSN != 0 || current.ReleasedLSN != 0 || hasConsumer || len(current.Switches) > 0 {
 			current.LostReason = fmt.Sprintf(notLostFormat, current.RewoundLSN, current.ReleasedLSN)
 		}

@@ -1,6 +1,7 @@
 package slot
 
 import (
+	"slices"
 	"strings"
 
 	"pgfanout/internal/base/pg"
@@ -30,6 +31,15 @@ type ConsumerState struct {
 	TwoPhaseLSN pg.LSN `json:"two_phase_lsn,omitzero"`
 	// Timeline is the latest one whose WAL the client can have received.
 	Timeline pg.TimelineID `json:"timeline"`
+	// RefusedPrepareLSNs lists the PREPAREs at which a stream has ended with an error, and which no later stream has sent.
+	// A client that has passed one has skipped it, and must not receive its verdict.
+	RefusedPrepareLSNs []pg.LSN `json:"refused_prepare_lsns,omitempty"`
+}
+
+// IsEqual compares all fields.
+func (c ConsumerState) IsEqual(other ConsumerState) bool {
+	return c.Holder == other.Holder && c.IsTemporary == other.IsTemporary && c.IsTwoPhase == other.IsTwoPhase && c.TwoPhaseLSN == other.TwoPhaseLSN &&
+		c.Timeline == other.Timeline && slices.Equal(c.RefusedPrepareLSNs, other.RefusedPrepareLSNs)
 }
 
 // IsConfigured reports whether cfg has the slot's subscription or consumer.

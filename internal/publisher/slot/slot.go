@@ -166,7 +166,7 @@ func (s Slot) MarkLost(reason string, lsn pg.LSN) Slot {
 // IsEqual compares the fields of which every transition changes at least one.
 func (s Slot) IsEqual(other Slot) bool {
 	return s.HasSameState(other) && s.RestartLSN == other.RestartLSN && s.ConfirmedLSN == other.ConfirmedLSN && s.RewoundLSN == other.RewoundLSN &&
-		s.Consumer == other.Consumer && s.HasSameDefinition(other)
+		s.Consumer.IsEqual(other.Consumer) && s.HasSameDefinition(other)
 }
 
 // HasSameDefinition compares the fields that select a subscriber's entries.

@@ -182,6 +182,11 @@ func (s *sender) SendWarning(cause error) error {
 	return s.flushMessages()
 }
 
+// SetPrepareRefused implements changestream.Client.
+func (s *sender) SetPrepareRefused(prepareLSN pg.LSN, isRefused bool) error {
+	return s.progress.SetPrepareRefused(s.ctx, prepareLSN, isRefused)
+}
+
 // EnterTimeline implements changestream.Client.
 func (s *sender) EnterTimeline(timeline pg.TimelineID) error {
 	return s.progress.EnterTimeline(s.ctx, timeline)

@@ -122,6 +122,7 @@ func (s *session) streamSlot(ctx context.Context, lease *slots.Lease, start comm
 	}
 	current := lease.GetSlot()
 	options.StartLSN, options.TwoPhaseLSN, options.Timeline = progress.StartLSN, current.Consumer.TwoPhaseLSN, current.Consumer.Timeline
+	options.RefusedPrepareLSNs = current.Consumer.RefusedPrepareLSNs
 	s.closeUpstream()
 	s.server.Logger.Info("stream started", "consumer", s.consumer.Name, "slot", start.Slot, "lsn", options.StartLSN, "two_phase", options.TwoPhaseLSN != 0)
 	err = (&sender{session: s, slotName: current.Name, progress: progress, sentLSN: options.StartLSN}).runStream(ctx, options)

@@ -23,6 +23,8 @@ type Client interface {
 	SendWarning(cause error) error
 	// EnterTimeline precedes the first entry of a later timeline.
 	EnterTimeline(timeline pg.TimelineID) error
+	// SetPrepareRefused changes Options.RefusedPrepareLSNs of later streams. It precedes the error or the Prepare message.
+	SetPrepareRefused(prepareLSN pg.LSN, isRefused bool) error
 }
 
 // output collects the messages for a client.

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/failure"
-	"pgfanout/internal/format/schema"
-	"pgfanout/internal/publication"
 )
 
 const (
@@ -68,6 +66,20 @@ func (t *prepareTracker) discardBuffers() {
 	t.bufferedSize = 0
 }
 
+// finishPrepare ends a Prepare entry that is sent at once.
+func (s *stream) finishPrepare() error {
+	prepareLSN := s.header.LSN
+	if s.transaction.isOmitted() {
+		s.prepares.sent[prepareLSN] = nil
+		return nil
+	}
+	s.prepares.sent[prepareLSN] = new(*s.transaction.getSentHeader())
+	if err := s.transaction.finishTransaction(); err != nil || !slices.Contains(s.RefusedPrepareLSNs, prepareLSN) {
+		return err
+	}
+	return s.client.SetPrepareRefused(prepareLSN, false) // the Prepare message is still in the output buffer
+}
+
 // sendVerdict ends a CommitPrepared or RollbackPrepared entry.
 func (s *stream) sendVerdict(ctx context.Context) (err error) {
 	prepareLSN := s.header.PrepareLSN
@@ -91,10 +103,11 @@ func (s *stream) sendDeferred(ctx context.Context) (err error) {
 	if s.header.Kind == entry.RollbackPrepared {
 		return nil
 	}
+	write := func(message entry.Message) error { return s.transaction.writeMessage(ctx, message) }
 	if isBuffered {
-		err = entry.ForEachMessage(messages, func(message entry.Message) error { return s.transaction.writeMessage(ctx, message) })
+		err = entry.ForEachMessage(messages, write)
 	} else {
-		err = s.transaction.rereadPrepare(ctx, s.Log, s.header.PrepareLSN, func(*entry.Header, *schema.State) {})
+		_, err = s.transaction.rereadPrepare(ctx, s.Log, s.header.PrepareLSN, write)
 	}
 	if err != nil {
 		return err
@@ -102,29 +115,33 @@ func (s *stream) sendDeferred(ctx context.Context) (err error) {
 	return s.transaction.finishTransaction()
 }
 
-// findSentPrepare returns the header of a Prepare entry below the start, or nil if the client had to skip that entry.
-// It repeats what the earlier stream did, and discards the messages.
+// findSentPrepare returns the header of a Prepare entry below the start, or nil if the client has skipped or excluded that entry.
+// The entry's rows cannot tell whether it was refused, because the earlier stream may have had other publications, options or TOAST values.
 func (s *stream) findSentPrepare(ctx context.Context, prepareLSN pg.LSN) (*entry.Header, error) {
+	if slices.Contains(s.RefusedPrepareLSNs, prepareLSN) {
+		return nil, nil
+	}
 	w := newTransactionWriter(&s.Options, newOutput(discardingClient{}, s.Options))
 	defer w.reservation.Release()
-	err := w.rereadPrepare(ctx, s.Log, prepareLSN, func(header *entry.Header, state *schema.State) { w.startTransaction(header, state, state) })
-	switch {
-	case failure.HasCode(err, failure.CodeMissingValue): // the value may have been available to the earlier stream
-		return w.getSentHeader(), nil
-	case errors.As(err, new(*failure.Error)) || err == nil && w.isOmitted(): // the client has skipped or excluded the entry
-		return nil, nil
-	default:
-		return w.getSentHeader(), err
+	header, err := w.rereadPrepare(ctx, s.Log, prepareLSN, func(message entry.Message) (err error) {
+		if message.GetKind() == entry.MessageOrigin {
+			w.origin, err = entry.ParseOrigin(message)
+		}
+		return err
+	})
+	if w.header = header; err != nil || w.isOmitted() {
+		return nil, err
 	}
+	return w.getSentHeader(), nil
 }
 
 var errEntryEnded = errors.New("the entry has ended")
 
-// rereadPrepare writes the changes of a Prepare entry. It first calls begin with the entry's header and the state before it.
-func (w *transactionWriter) rereadPrepare(ctx context.Context, log *changelog.Log, prepareLSN pg.LSN, begin func(*entry.Header, *schema.State)) error {
+// rereadPrepare passes the messages of a Prepare entry to visit, except those that writeMessage does not take, and returns the entry's header.
+func (w *transactionWriter) rereadPrepare(ctx context.Context, log *changelog.Log, prepareLSN pg.LSN, visit func(entry.Message) error) (*entry.Header, error) {
 	reader, err := log.NewReader(ctx, prepareLSN)
 	if err != nil {
-		return fmt.Errorf("read the PREPARE at %s: %w", prepareLSN, err)
+		return nil, fmt.Errorf("read the PREPARE at %s: %w", prepareLSN, err)
 	}
 	defer reader.Close()
 	var header entry.Header
@@ -139,24 +156,24 @@ func (w *transactionWriter) rereadPrepare(ctx context.Context, log *changelog.Lo
 			if header.Kind != entry.Prepare || header.LSN != prepareLSN {
 				return fmt.Errorf("the change log has no Prepare entry at %s", prepareLSN)
 			}
-			begin(&header, publication.ViewDetached(reader.GetState()))
 			return nil
 		case header.Kind != entry.Prepare:
 			return nil
 		case kind == entry.MessageEnd:
 			return errEntryEnded
 		default:
-			return w.writeMessage(ctx, message)
+			return visit(message)
 		}
 	})
 	if errors.Is(err, errEntryEnded) {
-		return nil
+		return &header, nil
 	}
-	return err
+	return nil, err
 }
 
 type discardingClient struct{}
 
 func (discardingClient) SendMessages(io.Reader, Progress) error { return nil }
 func (discardingClient) SendWarning(error) error                { return nil }
+func (discardingClient) SetPrepareRefused(pg.LSN, bool) error   { return nil }
 func (discardingClient) EnterTimeline(pg.TimelineID) error      { return nil }

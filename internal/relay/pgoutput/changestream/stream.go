@@ -3,7 +3,8 @@
 // An entry is sent if its record starts at or above the start position, so a client may resume at the end of its last commit,
 // or one byte above that commit's start. A transaction without a published change is omitted, unless it is sent at its PREPARE.
 //
-// A Prepare entry from TwoPhaseLSN on is sent at once, and so is its verdict, because a client may change its publications between them. The rows of any
+// A Prepare entry from TwoPhaseLSN on is sent at once, and so is its verdict, because a client may change its publications between them.
+// Only a client that has skipped the entry after an EntryError, or excludes its origin, receives neither. The rows of any
 // other Prepare entry are sent as an ordinary transaction at its COMMIT PREPARED. A verdict whose Prepare entry precedes the
 // stream reads that entry from the log, so starting a stream costs nothing, however old the oldest prepared transaction is.
 package changestream
@@ -37,6 +38,8 @@ type Options struct {
 	StartLSN        pg.LSN
 	TwoPhaseLSN     pg.LSN        // 0 without two-phase commit
 	Timeline        pg.TimelineID // the latest that the client is known to follow
+	// RefusedPrepareLSNs is that of slot.ConsumerState.
+	RefusedPrepareLSNs []pg.LSN
 	// SpoolDirectory holds the message of a large row while the client receives it.
 	SpoolDirectory string
 }
@@ -94,6 +97,11 @@ func Run(ctx context.Context, options Options, client Client) error {
 	}
 	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure {
 		s.reservation.Release()
+		if s.header.Kind == entry.Prepare {
+			if err := client.SetPrepareRefused(s.header.LSN, true); err != nil {
+				return err
+			}
+		}
 		return errors.Join(&EntryError{Header: s.header, Cause: cause}, s.flushMessages()) // the client still gets the earlier transactions
 	}
 	return err
@@ -202,11 +210,8 @@ func (s *stream) endEntry(ctx context.Context) (err error) {
 	case header.LSN < s.StartLSN:
 	case header.Kind == entry.Commit:
 		err = s.transaction.finishTransaction()
-	case header.Kind == entry.Prepare && s.isSending && s.transaction.isOmitted():
-		s.prepares.sent[header.LSN] = nil
 	case header.Kind == entry.Prepare && s.isSending:
-		s.prepares.sent[header.LSN] = new(*s.transaction.getSentHeader())
-		err = s.transaction.finishTransaction()
+		err = s.finishPrepare()
 	case header.Kind == entry.Prepare:
 		s.prepares.finishBuffer(header.LSN)
 	case header.IsVerdict():

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"pgfanout/internal/base/pg"
@@ -17,7 +18,7 @@ import (
 	"pgfanout/internal/relay/prepares"
 )
 
-// Stream records the progress of one stream. Its methods, other than EnterTimeline, are safe for concurrent use.
+// Stream records the progress of one stream. Its methods, other than EnterTimeline and SetPrepareRefused, are safe for concurrent use.
 type Stream struct {
 	// StartLSN is the higher of the requested and the confirmed position.
 	StartLSN pg.LSN
@@ -134,6 +135,18 @@ func (l *Lease) addProgress(current slot.Slot) slot.Slot {
 // EnterTimeline durably records that the stream continues on a later timeline.
 func (s *Stream) EnterTimeline(ctx context.Context, timeline pg.TimelineID) error {
 	return s.lease.changeSlot(ctx, func(current *slot.Slot) { current.Consumer.Timeline = timeline })
+}
+
+// SetPrepareRefused durably adds a PREPARE to slot.ConsumerState.RefusedPrepareLSNs, or removes it.
+func (s *Stream) SetPrepareRefused(ctx context.Context, prepareLSN pg.LSN, isRefused bool) error {
+	return s.lease.changeSlot(ctx, func(current *slot.Slot) {
+		// The client has confirmed the verdict of each PREPARE below RestartLSN.
+		lsns := slices.DeleteFunc(slices.Clone(current.Consumer.RefusedPrepareLSNs), func(lsn pg.LSN) bool { return lsn == prepareLSN || lsn < current.RestartLSN })
+		if isRefused {
+			lsns = append(lsns, prepareLSN)
+		}
+		current.Consumer.RefusedPrepareLSNs = lsns
+	})
 }
 
 // RecordProgress precedes the transmission of the messages that progress describes.
