@@ -31,7 +31,12 @@ row filters. The first version gave a partition's rows the partition's key, as a
 a key that is unique only within a partition would mislead a client that compacts by key.
 
 **A verdict reads its Prepare entry when it needs that.** The prototype's design rebuilt the set of pending PREPAREs from `restart_lsn` at each start, which reads
-the whole log since the oldest prepared transaction. A seek for each such verdict makes a start independent of that age. Whether the client had to skip the PREPARE is decided by projecting it again.
+the whole log since the oldest prepared transaction. A seek for each such verdict makes a start independent of that age.
+
+**The slot records the PREPAREs that a stream has refused.** A client that has skipped a PREPARE must not get its verdict. At first the verdict projected the entry again, and was omitted if that failed.
+That proves nothing about the earlier stream: if the client had since added a publication with an unsendable row of that transaction, it silently never received COMMIT PREPARED. After a lost TOAST value,
+a client that had skipped got the verdict of an unknown GID (by reading). The slot now stores the LSN before the client gets the error, and removes it before a later stream sends that Prepare message.
+`TestVerdictAfterRefusedPrepare` failed before the change, and fails without either write.
 
 **A PREPARE from before two-phase commit was enabled arrives as an ordinary transaction.** PostgreSQL sends the PREPARE directly before
 its Commit Prepared. A subscriber that fails between the two would then receive a GID that it already has. An ordinary transaction is atomic, and needs no second code path.
@@ -60,6 +65,45 @@ the 9 to 21 µs that the prototype had measured elsewhere, and the cause was not
 - `pg_recvlogical --startpos X --endpos X` confirmed X only if a keepalive preceded the first transaction, and the first keepalive raced with the stream. It is now sent first.
 - A slot was marked as lost if its confirmed position exceeded the local log. On a relay that lags behind the one which had stored that position, this lost a healthy slot. A review found it, and
   `TestLaggingRelayKeepsSlot` reproduced it.
+
+## A built-in subscriber that stopped silently
+
+`TestHistoryThroughKillsAndFailover` failed once in CI, and then passed 240 times. After the failover and the last kill of a relay, one apply worker sent no further status update, logged nothing,
+and did not reconnect after the relay had ended its stream. The first guess was a lost verdict or a repeated PREPARE.
+
+**The workload can deadlock PostgreSQL's apply worker without any fault, and without a relay.** `history.tag` has `REPLICA IDENTITY FULL` and duplicate rows. `RelationFindReplTupleSeq` takes the first
+equal row under a dirty snapshot, and waits for its writer. If that is a transaction which the worker has prepared, the verdict is behind it in the stream:
+
+```sql
+CREATE TABLE tag (value int); ALTER TABLE tag REPLICA IDENTITY FULL; INSERT INTO tag VALUES (1), (1);
+-- Subscribe with two_phase = true. Then, on the publisher:
+BEGIN; DELETE FROM tag WHERE ctid = '(0,1)'; PREPARE TRANSACTION 'a';
+DELETE FROM tag WHERE ctid = '(0,2)';
+COMMIT PREPARED 'a';
+```
+
+| Experiment, each with one subscriber of a relay and one of a real slot | Result |
+|---|---|
+| That sequence, with subscribers on 15 to 18 | Both wait for a transaction ID. The sender ends the stream after a minute, and the subscriber logs nothing and does not reconnect |
+| The test's workload at an offered 1,000 txn/s, without faults | Both stopped in 6 of 6 runs, after 14,000 to 69,000 commits. In the three runs whose lock waits were read, both waited in the same transaction, at a `DELETE` of `history.tag` |
+| The same, with a lock that serializes the writers of equal tags | No stop in 3 runs with 471,713 commits |
+
+The test has about 900 commits, and deletes tags mostly near its end, because the table starts empty. That fits the rarity and the time of the failure, whose data is gone.
+The test now has that lock. Its duplicates, prepared deletions, faults and checks remain, and the fault campaign still runs the appliers without the lock.
+A failure now prints each subscriber's workers, origins, prepared transactions and locks, and the change at which a worker waits.
+
+The other hypotheses were examined as follows:
+
+| Hypothesis | Why it is excluded |
+|---|---|
+| A restart repeats a PREPARE or omits a verdict, because of a message's LSN or a stale confirmed position | `TestRestartAfterEachMessage` restarts after every message, by request and by confirmation, on both relays and across a failover, and compares the bytes |
+| A Rollback Prepared that the subscriber ignores, because its PREPARE has another end LSN or time on the other relay | The same test, also with an origin's time |
+| The position at which two-phase commit was enabled changes | The same test. By reading, it is written synchronously before the stream starts, and the compare-and-set of every other write covers it |
+| A keepalive confirms a verdict that was not sent | By reading: a keepalive has the end of the last entry that was written to the socket, under the same mutex |
+| A verdict is omitted because its entry cannot be projected again | A real defect, described above. It needs a change of publications, which the test lacks |
+| The worker blocks in libpq | By reading: the relay closed the socket, which ends any such call with a logged error. The test has no proxy |
+
+The first of those tests fails if a row has its commit's LSN, if a reread PREPARE lacks its origin's time, or if each stream resets the two-phase position.
 
 ## Limits
 

@@ -223,17 +223,19 @@ func (f *fixture) waitForSlotNames(expected string) {
 	f.waitForValue(f.Publisher, "SELECT string_agg(name, ' ' ORDER BY name) FROM pgfanout.slots", expected)
 }
 
-// createSubscriber starts a server whose workers restart quickly.
+// createSubscriber starts a server whose workers restart quickly, and log the change at which they wait for a lock.
 func (f *fixture) createSubscriber(options pgserver.Options, schema string) topology.Database {
 	f.t.Helper()
 	if options.Settings == nil {
 		options.Settings = map[string]string{}
 	}
 	options.Settings["wal_retrieve_retry_interval"] = "100ms"
+	options.Settings["log_lock_waits"] = "on"
 	server, err := f.StartServer(f.ctx, options)
 	requireNoError(f.t, err)
 	database, err := topology.CreateDatabase(f.ctx, server, "subscriber", schema)
 	requireNoError(f.t, err)
+	f.logStateAfterFailure(&database, subscriberStateSQL)
 	return database
 }
 

@@ -12,14 +12,27 @@ import (
 	"pgfanout/testbed/topology"
 )
 
+// equalTagLockSQL makes a writer of history.tag, which has no key, wait for the end of each transaction that wrote an equal row.
+// PostgreSQL's apply worker deletes the first equal row, and waits forever if that belongs to a transaction which it has prepared.
+// A real slot causes the same deadlock.
+const equalTagLockSQL = `
+	CREATE FUNCTION history.lock_tag() RETURNS trigger LANGUAGE plpgsql AS $$
+	BEGIN
+		PERFORM pg_advisory_xact_lock(coalesce(NEW.region, OLD.region), coalesce(NEW.value, OLD.value));
+		RETURN NULL;
+	END $$;
+	CREATE TRIGGER lock_tag AFTER INSERT OR DELETE ON history.tag FOR EACH ROW EXECUTE FUNCTION history.lock_tag()`
+
 // The history checker verifies P1 and P2 on built-in subscribers, whose GIDs are not the publisher's.
 func TestHistoryThroughKillsAndFailover(t *testing.T) {
 	t.Parallel()
 	newServerOptions := func() pgserver.Options { return pgserver.Options{Settings: map[string]string{"wal_keep_size": "1GB"}} }
 	f := createFixture(t, topology.Options{
-		Schema: history.GetSchema(history.PublicationAll), PublisherSQL: history.PublisherSQL, RelayCount: 2, PublisherOptions: newServerOptions(),
+		Schema: history.GetSchema(history.PublicationAll), PublisherSQL: history.PublisherSQL + equalTagLockSQL,
+		RelayCount: 2, PublisherOptions: newServerOptions(),
 	}, history.PublicationAll, history.PublicationRegion1)
 	standby := f.addStandby()
+	f.logStateAfterFailure(&f.Publisher, publisherStateSQL)
 	f.Publisher.MustExec(t, "ALTER SYSTEM SET synchronous_standby_names = 'standby'")
 	f.Publisher.MustExec(t, "SELECT pg_reload_conf()")
 	f.startRelays()
