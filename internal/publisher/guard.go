@@ -3,9 +3,12 @@ package publisher
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"pgfanout/internal/base/sqlconn"
 )
 
 // guardSQL terminates the backends that match a condition when DDL waits for one of their table locks, because all
@@ -34,6 +37,15 @@ func GuardBackend(ctx context.Context, conn *pgx.Conn, pid uint32) error {
 func GuardCopy(ctx context.Context, conn *pgx.Conn) error {
 	const fields = "application_name, usesysid, datid, backend_xmin::text"
 	return runGuard(ctx, conn.PgConn(), "("+fields+") = (SELECT "+fields+" FROM pg_stat_get_activity(pg_backend_pid()))")
+}
+
+// GuardCopyBackends is GuardBackend for several connections of ConnectForCopy.
+func GuardCopyBackends(ctx context.Context, conn *pgx.Conn, guarded []*pgx.Conn) error {
+	pids := make([]string, len(guarded))
+	for index, other := range guarded {
+		pids[index] = fmt.Sprint(sqlconn.GetBackendPID(other.PgConn()))
+	}
+	return runGuard(ctx, conn.PgConn(), fmt.Sprintf("application_name = '%s' AND pid IN (%s)", copyApplicationName, strings.Join(pids, ", ")))
 }
 
 func runGuard(ctx context.Context, conn *pgconn.PgConn, condition string) error {

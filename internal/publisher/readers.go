@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"strings"
 
@@ -148,13 +147,6 @@ func formatReaderCall(ctx context.Context, conn *pgx.Conn, function, query strin
 	}
 	query = fmt.Sprintf("SELECT %s FROM (%s) original (%s)", strings.Join(values, ", "), query, strings.Join(columns, ", "))
 	return fmt.Sprintf("SELECT * FROM %s(%s) AS result (%s)", function, pg.QuoteLiteral(query), strings.Join(definitions, ", ")), err
-}
-
-// CopyScan is the function CopyScan on a standby.
-func (r *Readers) CopyScan(ctx context.Context, conn *pgx.Conn, snapshotName string, scan Scan, query string, writer io.Writer) error {
-	return runAtSnapshot(ctx, conn, snapshotName, scan, func(c Confinement) error {
-		return r.RunQuery(ctx, conn, c, query, func(query string) error { return CopyRows(ctx, conn, query, writer) })
-	})
 }
 
 // readerObstacleSQL takes a table and the role of its Confinement.

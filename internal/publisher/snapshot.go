@@ -93,7 +93,7 @@ type ExportedSnapshot struct {
 	XIDs pg.Snapshot
 }
 
-// ExportSnapshot starts a transaction on conn and exports its snapshot. It locks no table.
+// ExportSnapshot starts a transaction on conn and exports its snapshot. It locks no table. The server must be a primary; see package copystandby.
 func ExportSnapshot(ctx context.Context, conn *pgx.Conn) (exported ExportedSnapshot, err error) {
 	if _, err = conn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"); err != nil {
 		return exported, err
@@ -160,6 +160,11 @@ func ImportSnapshot(ctx context.Context, conn *pgx.Conn, name string, scan Scan)
 	if err := BeginAtSnapshot(ctx, conn, name); err != nil {
 		return err
 	}
+	return LockUnchanged(ctx, conn, scan)
+}
+
+// LockUnchanged is ImportSnapshot for a transaction that already has its snapshot.
+func LockUnchanged(ctx context.Context, conn *pgx.Conn, scan Scan) error {
 	if err := lockScan(ctx, conn, scan); err != nil {
 		return err
 	}
@@ -288,20 +293,13 @@ func PlanScan(ctx context.Context, conn *pgx.Conn, scan Scan, query string) (sto
 
 // CopyScan is CopyRows for a query of scan in an exported snapshot. It holds locks only until it returns.
 func CopyScan(ctx context.Context, conn *pgx.Conn, snapshotName string, scan Scan, query string, writer io.Writer) error {
-	return runAtSnapshot(ctx, conn, snapshotName, scan, func(confinement Confinement) error {
-		return confinement.RunQuery(ctx, conn, query, func(query string) error { return CopyRows(ctx, conn, query, writer) })
-	})
-}
-
-// runAtSnapshot calls run between ImportSnapshot and the end of its transaction.
-func runAtSnapshot(ctx context.Context, conn *pgx.Conn, snapshotName string, scan Scan, run func(Confinement) error) error {
 	// The planner reads the current catalog, not that of the snapshot.
 	confinement, err := ChooseCopyConfinement(ctx, conn, scan.Table.OID)
 	if err != nil {
 		return err
 	}
 	if err = ImportSnapshot(ctx, conn, snapshotName, scan); err == nil {
-		err = run(confinement)
+		err = confinement.RunQuery(ctx, conn, query, func(query string) error { return CopyRows(ctx, conn, query, writer) })
 	}
 	_, _ = conn.Exec(ctx, "ROLLBACK") // it fails only if the connection has ended, and with it the transaction
 	return err
@@ -310,7 +308,7 @@ func runAtSnapshot(ctx context.Context, conn *pgx.Conn, snapshotName string, sca
 // CheckScan returns the result of ImportSnapshot, and keeps no lock.
 func CheckScan(ctx context.Context, conn *pgx.Conn, snapshotName string, scan Scan) error {
 	err := ImportSnapshot(ctx, conn, snapshotName, scan)
-	_, _ = conn.Exec(ctx, "ROLLBACK") // as in runAtSnapshot
+	_, _ = conn.Exec(ctx, "ROLLBACK") // as in CopyScan
 	return err
 }
 

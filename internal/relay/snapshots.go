@@ -60,7 +60,7 @@ func (a *activeStream) serveSnapshot(ctx context.Context, resources *copysource.
 	go a.cancelAtEnd(ctx, output, errSnapshotEnded)
 	options := *a.options.Load()
 	options.Staged = request.Staged
-	snapshot, err := copysource.TakeSnapshot(ctx, options, resources)
+	snapshot, err := copysource.TakeSnapshot(ctx, options, resources, request.MaxConnectionCount)
 	if err != nil {
 		return convertLostError(options.Relay.HandleLogError(ctx, err))
 	}
@@ -73,7 +73,7 @@ func (a *activeStream) serveSnapshot(ctx context.Context, resources *copysource.
 	if err = errors.Join(output.SendInfo(protocol.StreamInfo{}), output.SendPlan(&snapshot.Plan)); err != nil {
 		return err
 	}
-	snapshot.OpenConnections(ctx, request.MaxConnectionCount)
+	snapshot.OpenConnections(ctx)
 	return snapshot.Hold(ctx)
 }
 

@@ -25,6 +25,26 @@ with an arbitrary range would duplicate them after an interruption, so they go w
 - **Buffer pins.** A `COPY` that waits for its client keeps a page pinned, and the replay of pruning waits for that, which under `remote_apply` delays commits. The function stores its result first, so it also serves tables that need no confinement.
 - **Falling back, not waiting.** Without the key a copy reads the primary anyway, whereas a lost standby would otherwise stop every recovery.
 
+## An imported snapshot is wrong on a standby
+
+The first version exported one snapshot of the standby, which each range imported. In the first independent run, the first copy already contained a row that was committed after that snapshot, and the stream stopped at a duplicate key.
+
+A standby keeps all running XIDs in the snapshot's `subxip`. If the snapshot is suboverflowed, `ExportSnapshot` omits that array, so the importer takes every running transaction for finished. It sees such a
+transaction once that commits, and can set wrong hint bits before then. Two sessions on 18.6 reproduce the first effect in SQL alone. PostgreSQL's commit 79b101486c1 corrects it (bug 17846).
+An overflow is ordinary. With `wal_level = logical`, the primary logs an assignment record for a savepoint that precedes its transaction's first write, and by reading, the copy's own confined queries are such savepoints.
+The tests had missed it, because none committed a running transaction between the snapshot and a later range.
+
+| Option | Result |
+|---|---|
+| Require a corrected release of the standby | Rejected: every other standby would silently go unused, including those of the tests. |
+| Detect the overflow, and export again | Rejected: only the snapshot's file shows it, which needs `pg_read_file`, and one old transaction in doubt keeps every snapshot overflowed. |
+| A new snapshot for each range | Rejected: the changed keys would grow for the whole copy, as in the first plan. |
+| Sessions with their own snapshots, and a lookup of the keys in all of them at a table's start | Rejected by reading: each small table would wait for the running range of every session. |
+| **Sessions with their own snapshots between the same two markers, and a lookup in each that reads the table** | Chosen. Each lookup reads the log since the primary's snapshot again, but only the first queries the primary. |
+
+A session that the guard terminates takes its snapshot with it, so the next range opens new sessions, with new markers. `TestCopyFromStandbyOmitsCommitAfterOverflowedSnapshot` fails with the import.
+The measurements below precede this change.
+
 ## Measurements
 
 3 million rows of an ordinary owner, three alternating runs on a busy machine, in CPU seconds of each server's backends:

@@ -129,6 +129,21 @@ func TestCopyFromStandbyHasRowsOfPrimarySnapshot(t *testing.T) {
 	})
 }
 
+// More than 64 subtransactions overflow the standby's snapshot. A session that had imported it would see the later commit.
+func TestCopyFromStandbyOmitsCommitAfterOverflowedSnapshot(t *testing.T) {
+	c := createStandbyCopy(t, topology.Options{Schema: itemSchema, PublisherSQL: largeItemRows + "CREATE PUBLICATION items FOR TABLE item"}, "postgres")
+	c.Publisher.MustExec(t, "BEGIN; DELETE FROM item WHERE id % 100 = 0; PREPARE TRANSACTION 'running'")
+	c.Publisher.MustExec(t, "BEGIN; "+strings.Repeat("SAVEPOINT nested; UPDATE item SET quantity = 1 WHERE id = 1;", 65)+"COMMIT")
+	resume := pauseRanges(t, c.subscriber, "NEW.first_block > 0")
+	topology.RequireNoError(t, c.subscriber.Applier.Start())
+	waitForPause(t, c.subscriber)
+	c.Publisher.MustExec(t, "COMMIT PREPARED 'running'")
+	waitForRow(t, c.standby, "item WHERE id = 100 HAVING count(*) = 0")
+	resume()
+	c.RequireConverged(t)
+	c.requireFallbacks()
+}
+
 func TestCopyContinuesAfterFaultOfStandby(t *testing.T) {
 	for name, test := range map[string]struct {
 		inject       func(c *standbyCopy)
@@ -141,6 +156,11 @@ func TestCopyContinuesAfterFaultOfStandby(t *testing.T) {
 			c.standby.MustExec(c.t, "DELETE FROM item")
 		}, false},
 		"lagging": {func(c *standbyCopy) { c.standby.MustExec(c.t, "SELECT pg_wal_replay_pause()") }, false},
+		"session terminated": {func(c *standbyCopy) {
+			// The connection with the advisory lock shows the relay that the standby is still there.
+			c.standby.MustExec(c.t, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'pgfanout copy'
+				AND pid NOT IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory') AND query NOT LIKE 'DO %'`)
+		}, false},
 		"relay killed": {func(c *standbyCopy) {
 			c.Relays[0].Kill()
 			topology.RequireNoError(c.t, c.Relays[0].Start())

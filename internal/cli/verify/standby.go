@@ -62,7 +62,7 @@ func (c *comparison) scanStandby(ctx context.Context, scan publisher.Scan) (cand
 		}
 		defer snapshot.Close()
 		c.publisherSide.runElsewhere = func(ctx context.Context, query string, run queryRunner) error {
-			return snapshot.RunQuery(ctx, confinement, scan, query, run)
+			return snapshot.UseSession(ctx, func(session *copystandby.Session) error { return session.RunQuery(ctx, confinement, scan, query, run) })
 		}
 		defer func() { c.publisherSide.runElsewhere = nil }()
 		c.result.Standby = snapshot.GetAddress()

@@ -1,12 +1,15 @@
-// Package copystandby holds a snapshot on a standby of publisher.copy_dsn, in which copies and verify read tables.
+// Package copystandby holds snapshots on a standby of publisher.copy_dsn, in which copies and verify read tables.
 //
 // SQL does not show which transactions a standby's snapshot contains, so Open only proves two bounds:
 //
-//  1. It commits a marker on the primary, and waits until the standby has that. The snapshot then contains every commit before Open.
-//  2. It exports the snapshot, and waits for a second marker. The standby has therefore followed the primary throughout, and the snapshot
-//     contains only commits that the primary had written when Open returned.
+//  1. It commits a marker on the primary, and waits until the standby has that. Each later snapshot contains every commit before Open.
+//  2. It takes the snapshots, and waits for a second marker. The standby has therefore followed the primary throughout, and the snapshots
+//     contain only commits that the primary had written when Open returned.
 //
-// The caller holds an earlier snapshot on the primary. VACUUM then removes no row that the standby's snapshot needs, so
+// Each Session has a snapshot of its own, because importing one is unsafe. Up to PostgreSQL 18.6, a standby exports no running XID if its
+// snapshot is suboverflowed, as after a savepoint of the primary. The importer then sees later commits, and sets wrong hint bits.
+//
+// The caller holds an earlier snapshot on the primary. VACUUM then removes no row that the standby's snapshots need, so
 // hot_standby_feedback is not required. A guard ends a query for whose lock the standby's replay waits.
 package copystandby
 
@@ -14,7 +17,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -44,20 +47,27 @@ type Options struct {
 	ConnectPrimary func(context.Context) (*pgx.Conn, error)
 	// Confinements has those of all tables that will be read.
 	Confinements []publisher.Confinement
+	// SessionCount is the number of concurrent queries. The standby can accept fewer, and 0 means 1.
+	SessionCount int
 }
 
-// Snapshot is an exported snapshot of a standby. It is safe for concurrent use.
+// ErrSessionLost ends a Snapshot that has lost a Session, as to the guard, while the standby still answers. Open can succeed again.
+var ErrSessionLost = errors.New("a connection has ended, and with it its snapshot")
+
+// Snapshot is a set of sessions on a standby, whose snapshots are within the same bounds. It is safe for concurrent use.
 type Snapshot struct {
 	host     *publisher.Host
 	database schema.Database
-	name     string
 	readers  *publisher.Readers
 
-	// primary has created the readers, monitor polls the standby, and exporter has the exporting transaction and runs the guard.
-	primary, monitor, exporter *pgx.Conn
+	// primary has created the readers, and guard runs the guard.
+	primary, guard *pgx.Conn
 
-	mutex sync.Mutex // guards idle
-	idle  []*pgx.Conn
+	monitorMutex sync.Mutex
+	monitor      *pgx.Conn // is outside a transaction, and so reads the standby's current catalog
+
+	idleMutex sync.Mutex // keeps a session from becoming idle after Close
+	idle      chan *Session
 
 	ctx    context.Context // ends with the snapshot
 	cancel context.CancelCauseFunc
@@ -72,11 +82,12 @@ func Open(ctx context.Context, options Options) (*Snapshot, error) {
 		s.Close()
 		return nil, err
 	}
-	if err := s.exportSnapshot(ctx); err != nil {
+	guarded, err := s.openSessions(ctx, max(1, options.SessionCount))
+	if err != nil {
 		s.Close()
 		return nil, s.wrapError(err)
 	}
-	s.tasks.Go(func() { s.cancel(s.wrapError(publisher.GuardCopy(s.ctx, s.exporter))) })
+	s.tasks.Go(func() { s.cancel(s.wrapError(publisher.GuardCopyBackends(s.ctx, s.guard, guarded))) })
 	s.tasks.Go(func() { s.cancel(s.wrapError(s.pingStandby())) })
 	return s, nil
 }
@@ -140,37 +151,64 @@ func ConnectStandby(ctx context.Context, host *publisher.Host, database schema.D
 	return nil, err
 }
 
-func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
+// openSessions fills idle, and returns the connections of its sessions.
+func (s *Snapshot) openSessions(ctx context.Context, count int) (opened []*pgx.Conn, err error) {
 	if err = s.waitForMarker(ctx, s.readers.GetMarker()); err != nil {
-		return err
+		return nil, err
 	}
-	exportCtx, cancel := context.WithTimeout(ctx, queryTimeout)
+	openCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	if s.exporter, err = s.host.ConnectForCopy(exportCtx, s.database); err != nil {
-		return err
+	lockKey := rand.Int64()
+	if _, err = s.monitor.Exec(openCtx, "SELECT pg_advisory_lock($1)", lockKey); err != nil {
+		return nil, err
 	}
-	exported, err := publisher.ExportSnapshot(exportCtx, s.exporter)
+	if s.guard, err = s.connectBesideMonitor(openCtx, lockKey); err != nil {
+		return nil, err
+	}
+	conns, failures := make([]*pgx.Conn, count), make([]error, count)
+	var connectors sync.WaitGroup
+	for index := range count {
+		connectors.Go(func() {
+			if conns[index], failures[index] = s.connectBesideMonitor(openCtx, lockKey); failures[index] == nil {
+				failures[index] = conns[index].PgConn().Exec(openCtx, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT").Close()
+			}
+		})
+	}
+	connectors.Wait()
+	s.idle = make(chan *Session, count)
+	for index, conn := range conns {
+		if failures[index] == nil {
+			opened = append(opened, conn)
+			s.idle <- &Session{snapshot: s, conn: conn}
+		} else if conn != nil {
+			sqlconn.Close(conn)
+		}
+	}
+	if len(opened) == 0 {
+		return nil, failures[0]
+	}
+	marker, err := s.readers.AddMarker(openCtx, s.primary)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	s.name = exported.Name
-	// A load balancer can have led to another server than that of the monitor.
-	var isSameServer bool
-	err = s.exporter.QueryRow(exportCtx, "SELECT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc($1))", s.readers.GetMarker()).Scan(&isSameServer)
-	if err == nil && isSameServer {
-		err = publisher.BeginAtSnapshot(exportCtx, s.monitor, s.name)
-		_, _ = s.monitor.Exec(exportCtx, "ROLLBACK") // it fails only if the connection has ended, which the next query reports
-	} else if err == nil {
+	return opened, s.waitForMarker(ctx, marker)
+}
+
+// connectBesideMonitor fails if a load balancer leads to another server than the one on which the monitor holds the advisory lock lockKey.
+func (s *Snapshot) connectBesideMonitor(ctx context.Context, lockKey int64) (*pgx.Conn, error) {
+	conn, err := s.host.ConnectForCopy(ctx, s.database)
+	if err != nil {
+		return nil, err
+	}
+	var isOtherServer bool
+	if err = conn.QueryRow(ctx, "SELECT pg_try_advisory_xact_lock_shared($1)", lockKey).Scan(&isOtherServer); isOtherServer {
 		err = errors.New("its connections lead to different servers")
 	}
 	if err != nil {
-		return err
+		sqlconn.Close(conn)
+		return nil, err
 	}
-	marker, err := s.readers.AddMarker(exportCtx, s.primary)
-	if err != nil {
-		return err
-	}
-	return s.waitForMarker(ctx, marker)
+	return conn, nil
 }
 
 func (s *Snapshot) waitForMarker(ctx context.Context, function string) error {
@@ -193,12 +231,22 @@ func (s *Snapshot) waitForMarker(ctx context.Context, function string) error {
 	return fmt.Errorf("it has not replayed a commit of the primary within %s", MaxLag)
 }
 
+// useMonitor takes no context of its caller, whose cancellation would close the connection.
+func (s *Snapshot) useMonitor(run func(context.Context) error) error {
+	s.monitorMutex.Lock()
+	defer s.monitorMutex.Unlock()
+	ctx, cancel := context.WithTimeout(s.ctx, queryTimeout)
+	defer cancel()
+	err := run(ctx)
+	if err != nil && s.monitor.IsClosed() {
+		s.cancel(s.wrapError(err))
+	}
+	return err
+}
+
 func (s *Snapshot) pingStandby() (err error) {
 	for err == nil {
-		ctx, cancel := context.WithTimeout(s.ctx, queryTimeout)
-		err = s.monitor.Ping(ctx)
-		cancel()
-		if err == nil {
+		if err = s.useMonitor(s.monitor.Ping); err == nil {
 			err = task.Sleep(s.ctx, pingInterval)
 		}
 	}
@@ -215,84 +263,20 @@ func (s *Snapshot) GetError() error { return context.Cause(s.ctx) }
 func (s *Snapshot) Close() {
 	s.cancel(nil)
 	s.tasks.Wait()
-	conns := []*pgx.Conn{s.exporter, s.monitor}
-	for conn := s.takeIdle(); conn != nil; conn = s.takeIdle() {
-		conns = append(conns, conn)
+	conns := []*pgx.Conn{s.guard, s.monitor, s.primary}
+	for session := s.takeIdle(); session != nil; session = s.takeIdle() {
+		conns = append(conns, session.conn)
 	}
 	if s.readers != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
 		defer cancel()
 		_ = s.readers.Drop(ctx, s.primary)
 	}
-	for _, conn := range append(conns, s.primary) {
+	s.monitorMutex.Lock()
+	defer s.monitorMutex.Unlock()
+	for _, conn := range conns {
 		if conn != nil {
 			sqlconn.Close(conn)
 		}
 	}
-}
-
-// useConnection calls run with a context that also ends with the snapshot, because the guard then no longer runs.
-func (s *Snapshot) useConnection(ctx context.Context, run func(context.Context, *pgx.Conn) error) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(s.ctx, cancel)()
-	conn := s.takeIdle()
-	if conn == nil {
-		conn, err = s.host.ConnectForCopy(ctx, s.database)
-	}
-	if err == nil {
-		err = run(ctx, conn)
-		s.keepOrClose(conn, err == nil)
-	}
-	switch {
-	case err == nil:
-		return nil
-	case s.ctx.Err() != nil:
-		return s.GetError()
-	default:
-		return s.wrapError(err)
-	}
-}
-
-func (s *Snapshot) keepOrClose(conn *pgx.Conn, isUsable bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if isUsable && s.ctx.Err() == nil {
-		s.idle = append(s.idle, conn)
-	} else {
-		sqlconn.Close(conn)
-	}
-}
-
-// takeIdle returns nil if no connection is idle.
-func (s *Snapshot) takeIdle() (conn *pgx.Conn) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if count := len(s.idle); count > 0 {
-		conn, s.idle = s.idle[count-1], s.idle[:count-1]
-	}
-	return conn
-}
-
-// CopyScan is publisher.CopyScan in the snapshot.
-func (s *Snapshot) CopyScan(ctx context.Context, scan publisher.Scan, query string, writer io.Writer) error {
-	return s.useConnection(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return s.readers.CopyScan(ctx, conn, s.name, scan, query, writer)
-	})
-}
-
-// RunQuery is publisher.Confinement.RunQuery in the snapshot, for a query of scan. It fails if a table of scan has been rewritten or altered since.
-func (s *Snapshot) RunQuery(ctx context.Context, confinement publisher.Confinement, scan publisher.Scan, query string,
-	run func(ctx context.Context, conn *pgx.Conn, query string) error,
-) error {
-	return s.useConnection(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		err := publisher.ImportSnapshot(ctx, conn, s.name, scan)
-		if err == nil {
-			err = s.readers.RunQuery(ctx, conn, confinement, query, func(query string) error { return run(ctx, conn, query) })
-		}
-		if err == nil {
-			_, err = conn.Exec(ctx, "ROLLBACK")
-		}
-		return err
-	})
 }

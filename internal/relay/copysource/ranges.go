@@ -16,6 +16,7 @@ type rangeReader struct {
 	snapshot      *Snapshot
 	table         *copiedTable
 	conn          *pgx.Conn
+	standby       *standbySource // nil if only the primary is read
 	output        stream.OutputBuffer
 	beginLargeRow stream.LargeRowHook
 }
@@ -28,8 +29,9 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 	if table == nil {
 		return result, protocol.NewError(protocol.CodeBlocked, "invalid range request: the table is not in the snapshot's plan")
 	}
-	if s.standby != nil && len(request.KeyColumns) == 0 {
-		if err = s.waitForStandby(ctx); err != nil {
+	var standby *standbySource
+	if s.copyDSN != "" && len(request.KeyColumns) == 0 {
+		if standby, err = s.waitForStandby(ctx); err != nil {
 			return result, err
 		}
 	}
@@ -39,7 +41,7 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 	}
 	defer s.connections.returnConnection(conn)
 
-	reader := &rangeReader{snapshot: s, table: table, conn: conn, output: stream.OutputBuffer{Next: send}, beginLargeRow: beginLargeRow}
+	reader := &rangeReader{snapshot: s, table: table, conn: conn, standby: standby, output: stream.OutputBuffer{Next: send}, beginLargeRow: beginLargeRow}
 	if len(request.KeyColumns) > 0 {
 		err = reader.sendChangedRows(ctx, request.KeyColumns, request.IsKeyed)
 	} else {
@@ -59,7 +61,7 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 
 func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange, result *protocol.RangeResult) error {
 	for _, scan := range r.table.scans {
-		if scan.id == blocks.ScanID && r.snapshot.standby != nil {
+		if scan.id == blocks.ScanID && r.standby != nil {
 			return r.sendBlocksFromStandby(ctx, scan, blocks, result)
 		} else if scan.id == blocks.ScanID {
 			return r.readRows(ctx, scan, scan.FormatBlockCondition(blocks.FirstBlock, blocks.EndBlock), r.output.Write)

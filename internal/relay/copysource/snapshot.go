@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -36,17 +37,20 @@ type Snapshot struct {
 	state       *schema.State
 	tables      map[schema.TableName]*copiedTable
 	connections *connectionPool
-	standby     *standbySource // nil without publisher.copy_dsn
+	// maxConnectionCount is as in protocol.SnapshotRequest.
+	maxConnectionCount int
+	copyDSN            string // publisher.copy_dsn, or ""
+	standbyMutex       sync.Mutex
+	standby            *standbySource // nil until a range needs it
 	// The guard uses conn from the export until Close. guardCtx ends after it, with its error.
 	guardCtx  context.Context
 	stopGuard context.CancelFunc
 }
 
 // TakeSnapshot performs step 1. The caller closes the result.
-func TakeSnapshot(ctx context.Context, sender stream.Sender, resources *CopyResources) (*Snapshot, error) {
-	s := &Snapshot{planner: newCopyPlanner(&sender), tables: map[schema.TableName]*copiedTable{}}
-	if dsn := sender.Relay.GetCopyDSN(); dsn != "" {
-		s.standby = &standbySource{dsn: dsn, ready: make(chan struct{})}
+func TakeSnapshot(ctx context.Context, sender stream.Sender, resources *CopyResources, maxConnectionCount int) (*Snapshot, error) {
+	s := &Snapshot{
+		planner: newCopyPlanner(&sender), tables: map[schema.TableName]*copiedTable{}, maxConnectionCount: maxConnectionCount, copyDSN: sender.Relay.GetCopyDSN(),
 	}
 	host, err := sender.Relay.GetPrimary()
 	if err != nil {
@@ -81,9 +85,7 @@ func (s *Snapshot) Close() {
 	if s.conn != nil {
 		sqlconn.Close(s.conn)
 	}
-	if s.standby != nil {
-		s.standby.close()
-	}
+	s.closeStandby()
 }
 
 // startGuard ends the planning and the ranges when they block DDL.
@@ -94,13 +96,18 @@ func (s *Snapshot) startGuard(ctx context.Context) {
 	go func() { reportEnd(publisher.GuardCopy(ctx, s.conn)) }()
 }
 
-// OpenConnections opens the connections that the ranges of new tables will need, up to maxCount, while the applier creates its staging tables.
-func (s *Snapshot) OpenConnections(ctx context.Context, maxCount int) {
+// OpenConnections opens the connections that the ranges of new tables will need, while the applier creates its staging tables.
+func (s *Snapshot) OpenConnections(ctx context.Context) {
 	var size int64
 	for _, table := range s.tables {
 		size += table.unstagedSize
 	}
-	s.connections.growTo(ctx, min(maxCount, maxRangeCount, int(size/protocol.EfficientRangeSize)))
+	s.connections.growTo(ctx, s.estimateRangeCount(size))
+}
+
+// estimateRangeCount returns the number of ranges that the applier requests at once for tables of size bytes.
+func (s *Snapshot) estimateRangeCount(size int64) int {
+	return min(s.maxConnectionCount, maxRangeCount, int(size/protocol.EfficientRangeSize))
 }
 
 // Hold keeps the snapshot until ctx is done or its connection fails.
@@ -269,7 +276,7 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 func (s *Snapshot) planReads(ctx context.Context, table *copiedTable, plan *protocol.TablePlan) error {
 	target := table.target
 	err := s.runGuarded(ctx, table, func(conn *pgx.Conn) (err error) {
-		if plan.Scans, err = table.planScans(ctx, conn); err == nil && s.standby != nil {
+		if plan.Scans, err = table.planScans(ctx, conn); err == nil && s.copyDSN != "" {
 			err = table.planStandbyReads(ctx, conn)
 		}
 		return err

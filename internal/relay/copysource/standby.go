@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,8 @@ import (
 //
 // That snapshot contains the primary's, and no commit above standbySource.endLSN. The two can therefore differ only in the rows whose keys
 // the log has up to there, outside the primary's snapshot. A physical standby has the same TIDs, so a range omits the TIDs that those keys have
-// on either server (standbytids.go) from its query of the standby, and reads them on the primary.
+// on either server (standbytids.go) from its query of the standby, and reads them on the primary. Each session of the standby
+// has a snapshot of its own, so the keys are looked up in each that reads the table.
 //
 // Since the rows are the same, any range can be read on the primary instead. That happens if the standby cannot deliver it.
 
@@ -34,9 +36,8 @@ var errStandbyBehind = protocol.NewError(protocol.CodeCopyPostponed,
 	"the standby of copy_dsn has not replayed the copy's snapshot; after %s the copy reads the primary instead", copystandby.MaxLag)
 
 // standbySource is the standby's side of a Snapshot. The first range opens it, so a snapshot that only refreshes rows does not.
+// After copystandby.ErrSessionLost, the next range replaces it.
 type standbySource struct {
-	dsn   string
-	start sync.Once
 	ready chan struct{} // closed once the following fields are set
 
 	snapshot   *copystandby.Snapshot // nil if err is not
@@ -47,42 +48,79 @@ type standbySource struct {
 
 // standbyTable is the state of a copiedTable on the standby.
 type standbyTable struct {
-	mutex        sync.Mutex
-	changedTIDs  map[protocol.ScanID][]rowTID // sorted; nil until they are known
-	failureCount int
+	mutex sync.Mutex
+	// changedTIDs is sorted, and has the TIDs of source's changed keys on the primary and in searchedSessions. It is replaced, never modified.
+	changedTIDs      map[protocol.ScanID][]rowTID
+	source           *standbySource
+	searchedSessions []*copystandby.Session
+	failureCount     int
 	// obstacle tells why the ranges are read on the primary, or is nil.
 	obstacle   error
 	isReported bool
 }
 
 // waitForStandby returns once the standby's snapshot is open or has failed.
-func (s *Snapshot) waitForStandby(ctx context.Context) error {
-	source := s.standby
-	source.start.Do(func() {
-		go func() {
-			defer close(source.ready)
-			if source.err = s.openStandby(s.guardCtx); source.err == nil {
-				s.planner.Logger.Info("the copy reads a standby", "host", source.snapshot.GetAddress(), "lsn", source.endLSN)
-			}
-		}()
-	})
+func (s *Snapshot) waitForStandby(ctx context.Context) (*standbySource, error) {
+	source := s.startStandby()
 	select {
 	case <-source.ready:
-		return nil
+		return source, nil
 	case <-time.After(standbyWaitTimeout):
-		return errStandbyBehind
+		return nil, errStandbyBehind
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 }
 
-func (s *Snapshot) openStandby(ctx context.Context) error {
-	source := s.standby
+func (s *Snapshot) startStandby() *standbySource {
+	s.standbyMutex.Lock()
+	defer s.standbyMutex.Unlock()
+	previous := s.standby
+	if previous != nil && !previous.hasLostSession() {
+		return previous
+	}
+	source := &standbySource{ready: make(chan struct{})}
+	s.standby = source
+	go func() {
+		defer close(source.ready)
+		previous.close()
+		if source.err = s.openStandby(s.guardCtx, source); source.err == nil {
+			s.planner.Logger.Info("the copy reads a standby", "host", source.snapshot.GetAddress(), "lsn", source.endLSN)
+		}
+	}()
+	return source
+}
+
+func (source *standbySource) hasLostSession() bool {
+	select {
+	case <-source.ready:
+		return source.snapshot != nil && errors.Is(source.snapshot.GetError(), copystandby.ErrSessionLost)
+	default:
+		return false
+	}
+}
+
+// chooseSessionCount applies the primary's budget of connections to the standby, which has at least the same max_connections.
+func (s *Snapshot) chooseSessionCount(ctx context.Context) int {
+	var size int64
+	for _, table := range s.Plan.Tables {
+		for _, scan := range table.Scans {
+			size += scan.Size
+		}
+	}
+	count := s.estimateRangeCount(size)
+	s.connections.growTo(ctx, count)
+	return min(count, s.connections.addOpenCount(0))
+}
+
+func (s *Snapshot) openStandby(ctx context.Context, source *standbySource) error {
 	var confinements []publisher.Confinement
 	for _, table := range s.tables {
 		confinements = append(confinements, table.confinements...)
 	}
-	snapshot, err := copystandby.Open(ctx, copystandby.Options{DSN: source.dsn, Database: s.state.Database, ConnectPrimary: s.connections.connect, Confinements: confinements})
+	snapshot, err := copystandby.Open(ctx, copystandby.Options{
+		DSN: s.copyDSN, Database: s.state.Database, ConnectPrimary: s.connections.connect, Confinements: confinements, SessionCount: s.chooseSessionCount(ctx),
+	})
 	if err != nil {
 		return err
 	}
@@ -110,12 +148,20 @@ func (s *Snapshot) readPrimaryEnd(ctx context.Context) (pg.LSN, error) {
 	return end.LSN, err
 }
 
-// close follows the end of Snapshot.guardCtx.
+// closeStandby follows the end of guardCtx, after which no source opens.
+func (s *Snapshot) closeStandby() {
+	s.standbyMutex.Lock()
+	source := s.standby
+	s.standby = nil
+	s.standbyMutex.Unlock()
+	source.close()
+}
+
+// close accepts nil.
 func (source *standbySource) close() {
-	source.start.Do(func() {
-		source.err = context.Canceled
-		close(source.ready)
-	})
+	if source == nil {
+		return
+	}
 	if <-source.ready; source.snapshot != nil {
 		source.snapshot.Close()
 	}
@@ -145,25 +191,27 @@ func (t *copiedTable) planStandbyReads(ctx context.Context, conn *pgx.Conn) erro
 
 // sendBlocksFromStandby is sendBlocks with publisher.copy_dsn. It records the source of the rows in result.
 func (r *rangeReader) sendBlocksFromStandby(ctx context.Context, scan tableScan, blocks protocol.BlockRange, result *protocol.RangeResult) error {
-	source := r.snapshot.standby
 	blockCondition := scan.FormatBlockCondition(blocks.FirstBlock, blocks.EndBlock)
-	changedTIDs, obstacle, err := r.prepareStandbyTable(ctx)
-	if err != nil {
-		return err
+	var tids []rowTID
+	obstacle := r.findStandbyObstacle()
+	if obstacle == nil {
+		err := r.standby.snapshot.UseSession(ctx, func(session *copystandby.Session) error {
+			changedTIDs, cause, err := r.prepareStandbyTable(ctx, session)
+			if obstacle = cause; obstacle != nil || err != nil {
+				return err
+			}
+			tids = selectTIDs(changedTIDs[scan.id], blocks)
+			return session.CopyScan(ctx, scan.Scan, scan.query+" AND "+blockCondition+" AND ctid <> ALL ("+formatTIDs(tids)+")", r.newWriter(ctx, r.output.Write))
+		})
+		if err = r.table.standby.recordAttempt(ctx, err); err != nil {
+			return err
+		}
 	}
 	if obstacle != nil {
 		result.Fallback = r.reportFallback(obstacle)
 		return r.readRows(ctx, scan, blockCondition, r.output.Write)
 	}
-	tids := selectTIDs(changedTIDs[scan.id], blocks)
-	err = source.snapshot.CopyScan(ctx, scan.Scan, scan.query+" AND "+blockCondition+" AND ctid <> ALL ("+formatTIDs(tids)+")", r.newWriter(ctx, r.output.Write))
-	r.table.standby.mutex.Lock()
-	err = r.table.standby.recordAttempt(ctx, err)
-	r.table.standby.mutex.Unlock()
-	if err != nil {
-		return err
-	}
-	result.Standby = source.snapshot.GetAddress()
+	result.Standby = r.standby.snapshot.GetAddress()
 	// Both calls fail if the table was rewritten after the primary's snapshot, which gives the standby's other TIDs.
 	if len(tids) == 0 {
 		return publisher.CheckScan(ctx, r.conn, r.snapshot.name, scan.Scan)
@@ -171,32 +219,49 @@ func (r *rangeReader) sendBlocksFromStandby(ctx context.Context, scan tableScan,
 	return r.readRows(ctx, scan, "ctid = ANY ("+formatTIDs(tids)+")", r.output.Write)
 }
 
-// prepareStandbyTable returns standbyTable.changedTIDs, or the reason to read the primary.
-func (r *rangeReader) prepareStandbyTable(ctx context.Context) (changedTIDs map[protocol.ScanID][]rowTID, obstacle, err error) {
-	source, table := r.snapshot.standby, &r.table.standby
-	if source.err != nil {
-		return nil, source.err, nil
+// findStandbyObstacle returns a known reason to read the primary, or nil.
+func (r *rangeReader) findStandbyObstacle() error {
+	if r.standby.err != nil {
+		return r.standby.err
 	}
-	if obstacle = source.snapshot.GetError(); obstacle != nil {
-		return nil, obstacle, nil
+	if err := r.standby.snapshot.GetError(); err != nil && !errors.Is(err, copystandby.ErrSessionLost) {
+		return err
 	}
+	table := &r.table.standby
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if table.obstacle == nil && table.changedTIDs == nil {
-		if table.changedTIDs, table.obstacle, err = r.findChangedTIDs(ctx); err != nil {
-			return nil, nil, table.recordAttempt(ctx, err)
+	return table.obstacle
+}
+
+// prepareStandbyTable returns standbyTable.changedTIDs for session, or the reason to read the primary.
+func (r *rangeReader) prepareStandbyTable(ctx context.Context, session *copystandby.Session) (changedTIDs map[protocol.ScanID][]rowTID, obstacle, err error) {
+	table := &r.table.standby
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.source != r.standby {
+		table.source, table.changedTIDs, table.searchedSessions = r.standby, nil, nil
+	}
+	if table.obstacle == nil && !slices.Contains(table.searchedSessions, session) {
+		if changedTIDs, table.obstacle, err = r.findChangedTIDs(ctx, session, table.changedTIDs); err != nil {
+			return nil, nil, err
 		}
+		table.changedTIDs, table.searchedSessions = changedTIDs, append(table.searchedSessions, session)
 	}
 	return table.changedTIDs, table.obstacle, nil
 }
 
-// recordAttempt requires the mutex. It converts a failure to a refusal after which the applier repeats its request.
+// recordAttempt converts a failure to a refusal after which the applier repeats its request.
 func (t *standbyTable) recordAttempt(ctx context.Context, err error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if err == nil {
 		t.failureCount = 0
 	}
 	if err == nil || ctx.Err() != nil {
 		return err
+	}
+	if errors.Is(err, copystandby.ErrSessionLost) { // by another range, which counts the failure
+		return &standbyError{err}
 	}
 	if t.failureCount++; t.failureCount >= maxStandbyFailureCount && t.obstacle == nil {
 		t.obstacle = err

@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/publisher/copystandby"
 )
 
 // maxStandbyKeyCount limits the keys of one table that change between the two snapshots, and so the memory for their TIDs.
@@ -57,9 +58,11 @@ func (c *tidCollector) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// findChangedTIDs returns the TIDs at which the table's rows can differ between the two snapshots, or why they are unknown.
-func (r *rangeReader) findChangedTIDs(ctx context.Context) (changedTIDs map[protocol.ScanID][]rowTID, obstacle, err error) {
-	source, target := r.snapshot.standby, r.table.target
+// findChangedTIDs returns the TIDs at which the table's rows can differ between the snapshots of the primary and of session, or why they are
+// unknown. The result includes knownTIDs, which is nil or the result for another session.
+func (r *rangeReader) findChangedTIDs(ctx context.Context, session *copystandby.Session, knownTIDs map[protocol.ScanID][]rowTID,
+) (changedTIDs map[protocol.ScanID][]rowTID, obstacle, err error) {
+	source, target := r.standby, r.table.target
 	if !source.comparison.isUnchanged(target, 0, source.endLSN, 0) {
 		return nil, errors.New("it was altered while the standby replayed the copy's snapshot"), nil
 	}
@@ -85,7 +88,7 @@ func (r *rangeReader) findChangedTIDs(ctx context.Context) (changedTIDs map[prot
 	err = r.snapshot.planner.readMissingKeys(ctx, &r.snapshot.Plan.Snapshot, source.endLSN, r.snapshot.state, target.Table.Name,
 		func(messages []byte) error { return entry.ForEachMessage(messages, visitMessage) })
 	if err == nil {
-		changedTIDs, err = r.lookUpTIDs(ctx, extractor, changed)
+		changedTIDs, err = r.lookUpTIDs(ctx, session, extractor, changed, knownTIDs)
 	}
 	if errors.Is(err, errTooManyStandbyKeys) || errors.Is(err, errNotRefreshable) {
 		return nil, err, nil
@@ -116,25 +119,31 @@ func (r *rangeReader) listLookupColumns(ctx context.Context) ([]int, error) {
 	return keyColumns, nil
 }
 
-// lookUpTIDs returns the TIDs of the keys in both snapshots.
-func (r *rangeReader) lookUpTIDs(ctx context.Context, extractor *keyExtractor, changed *keySet) (map[protocol.ScanID][]rowTID, error) {
-	source := r.snapshot.standby
+// lookUpTIDs returns the TIDs of the keys in both snapshots. knownTIDs, unless nil, already has those of the primary.
+func (r *rangeReader) lookUpTIDs(ctx context.Context, session *copystandby.Session, extractor *keyExtractor, changed *keySet,
+	knownTIDs map[protocol.ScanID][]rowTID,
+) (map[protocol.ScanID][]rowTID, error) {
 	changedTIDs := map[protocol.ScanID][]rowTID{}
+	for id, tids := range knownTIDs {
+		changedTIDs[id] = slices.Clone(tids)
+	}
 	err := changed.visitChunks(maxLookupKeyCount, func(keys []string) error {
 		condition, err := extractor.buildCondition(keys)
 		if err != nil {
 			return err
 		}
 		for _, scan := range r.table.scans {
-			if !source.comparison.hasChangesOf(scan.LeafOIDs) {
+			if !r.standby.comparison.hasChangesOf(scan.LeafOIDs) {
 				continue
 			}
 			query := "SELECT pgfanout_tid FROM (SELECT ctid AS pgfanout_tid, " + strings.TrimPrefix(scan.query, "SELECT ") + " AND " + condition + ") changed"
 			collector := &tidCollector{tids: changedTIDs[scan.id]}
-			if err = publisher.CopyScan(ctx, r.conn, r.snapshot.name, scan.Scan, query, collector); err != nil {
-				return err
+			if knownTIDs == nil {
+				if err = publisher.CopyScan(ctx, r.conn, r.snapshot.name, scan.Scan, query, collector); err != nil {
+					return err
+				}
 			}
-			if err = source.snapshot.CopyScan(ctx, scan.Scan, query, collector); err != nil {
+			if err = session.CopyScan(ctx, scan.Scan, query, collector); err != nil {
 				return err
 			}
 			changedTIDs[scan.id] = collector.tids
