@@ -53,6 +53,7 @@ func TestSwapRestoresDependents(t *testing.T) {
 		"superuser and a violated key":     {18, omitAccounts, "", true},
 		"ordinary role and a violated key": {15, omitAccounts, ordinaryApplierSQL, false},
 		"materialized view":                {18, "", "CREATE MATERIALIZED VIEW items.cached AS TABLE items.booking", false},
+		"privileges of the row type":       {18, "", "REVOKE USAGE ON TYPE items.booking FROM PUBLIC", false},
 		"replica trigger":                  {18, "", "ALTER TABLE items.booking ENABLE REPLICA TRIGGER disabled", false},
 	} {
 		t.Run(name, func(t *testing.T) {

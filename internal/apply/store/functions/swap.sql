@@ -21,6 +21,8 @@ BEGIN
         RETURN 'a publication or a built-in subscription of the subscriber contains it';
     ELSIF EXISTS (SELECT FROM pg_seclabel WHERE objoid = t.oid) THEN
         RETURN 'it has a security label';
+    ELSIF (SELECT typacl IS NOT NULL OR obj_description(oid, 'pg_type') IS NOT NULL FROM pg_type WHERE oid = t.reltype) THEN
+        RETURN 'its row type has privileges or a comment';
     ELSIF EXISTS (SELECT FROM pgfanout.lowered_fillfactors l WHERE l.table_oid = t.oid) THEN -- the new table would keep it
         RETURN 'an applier has lowered its fillfactor';
     -- Such an expression is valid only for this table.
