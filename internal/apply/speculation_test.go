@@ -233,3 +233,30 @@ func TestSubscriberCodeDoesNotRunInTransactionWrittenAhead(t *testing.T) {
 		}
 	}
 }
+
+// A rollback to a savepoint releases the publisher's row locks. A small commit then changes a column that the preview has
+// already compared and will omit, and the transaction repeats the rows of the preview. The CHECK delays the preview's first statement.
+func TestRolledBackPreviewDoesNotOmitColumns(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, topology.Options{
+		Schema: "CREATE TABLE item (id int PRIMARY KEY, amount int, flag int, body text); ALTER TABLE item ALTER body SET STORAGE PLAIN",
+		// Each row has a page of its own, so WAL has its whole new version.
+		PublisherSQL:  "INSERT INTO item SELECT n, 0, 0, repeat('x', 5000) FROM generate_series(1, 4500) n; CREATE PUBLICATION items FOR TABLE item",
+		Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"items"}}},
+	})
+	subscriber := top.Subscribers[0]
+	subscriber.MustExec(t, `ALTER TABLE item ADD CHECK (CASE WHEN id <> 1 OR amount <> 1 THEN true
+		WHEN set_config('lock_timeout', '0', true) IS NOT NULL THEN pg_advisory_xact_lock_shared(1) IS NOT NULL END)`)
+	gate := openSession(t, subscriber.Database, "SELECT pg_advisory_lock(1)")
+	const updateSQL = "UPDATE item SET amount = 1, flag = 0 WHERE id > 0"
+	large := openSession(t, top.Publisher, "SET enable_seqscan = off; SET enable_bitmapscan = off; BEGIN; SAVEPOINT s; "+updateSQL)
+	waitForLockRequest(t, subscriber)
+	pgserver.MustExec(t, large, "ROLLBACK TO s")
+	top.Publisher.MustExec(t, "UPDATE item SET flag = 5 WHERE id = 2")
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	pgserver.MustExec(t, large, updateSQL+"; COMMIT")
+	topology.RequireNoError(t, top.WaitUntilDecoded(t.Context()))
+	pgserver.MustExec(t, gate, "SELECT pg_advisory_unlock(1)")
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	requireText(t, subscriber.Database, "SELECT concat_ws(' ', sum(amount), sum(flag)) FROM item", "4500 0")
+}

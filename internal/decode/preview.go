@@ -46,6 +46,13 @@ func (p *Preview) HasFile(id entry.RowFile) bool {
 	return p.file == id
 }
 
+// IsComplete reports whether the transaction's entry has received the preview's file, and no row has been rolled back.
+func (p *Preview) IsComplete() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.file != entry.RowFile{} && !p.isAborted
+}
+
 // update does nothing if p is nil.
 func (p *Preview) update(change func()) {
 	if p != nil {

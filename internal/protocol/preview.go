@@ -36,6 +36,7 @@ type WrittenBlocks struct {
 
 // ReportWrittenBlocks allows the subscription's open stream to replace those blocks with PreviewBlock messages.
 // The relay replaces a block only if the stream would have the rows that the preview has had.
+// Success proves that the transaction has reached its entry without a rollback of any row, and so has kept its row locks.
 func (c *Client) ReportWrittenBlocks(ctx context.Context, blocks WrittenBlocks) error {
 	_, err := postRequest[struct{}](ctx, c, PathWrittenRows, blocks)
 	return err

@@ -79,10 +79,9 @@ func (s *server) handleWrittenBlocks(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	active := s.streams.findStream(blocks.Subscription)
-	if active == nil || active.options.Load() == nil {
+	if active == nil || active.options.Load() == nil || !active.options.Load().Previews.SetWrittenBlocks(blocks) {
 		return errNoPreview
 	}
-	active.options.Load().Previews.SetWrittenBlocks(blocks)
 	protocol.WriteResponse(writer, struct{}{}, nil)
 	return nil
 }

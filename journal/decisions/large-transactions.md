@@ -116,6 +116,10 @@ That connection cannot see the transaction's own changes, and a column can retur
 is omitted only while every statement has kept it, and a DELETE, a changed key or a missing row ends the omission for the table. The test fails without each of the rules that were disabled in turn (the intersection, the DELETE and the missing row).
 A local edit that commits between the comparison and the write survives in an omitted column, as if it had waited for the transaction.
 
+An independent test found a **wrong row**. The comparison relies on the publisher's row locks, which a rollback to a savepoint releases. A lagging preview had not yet read the error that ends it, a small commit changed a compared
+column before the write, and the transaction then repeated the same UPDATE. The entry's rows equaled the written ones, so the column stayed omitted. The relay's answer to the written blocks now proves that the preview has reached its
+entry without a rollback. Without that answer, the applier discards a transaction that has used a comparison (`TestRolledBackPreviewDoesNotOmitColumns`).
+
 ## Not done
 
 Rows in subtransactions of less than 4 KiB, and rows above 1 MiB, stay in the entry and cost what they did. A large UPDATE without a preview, as in a backlog, assigns all columns.

@@ -104,7 +104,7 @@ func (s *Speculator) takeSpeculation(next order.Entry, needsAllRows bool) *specu
 		s.EndSession(errSpeculationSilent) // the next session terminates the backend, which holds row locks
 		<-taken.stopped
 	}
-	if kind := next.Header.Kind; taken.writer == nil || kind != entry.Commit && kind != entry.Prepare || next.IsRowByRow || !next.HasTransaction {
+	if kind := next.Header.Kind; taken.writer == nil || kind != entry.Commit && kind != entry.Prepare || next.IsRowByRow || !next.HasTransaction || !s.reportBlocks(taken, needsAllRows) {
 		taken.disconnect(nil)
 		return nil
 	}
@@ -116,12 +116,19 @@ func (s *Speculator) takeSpeculation(next order.Entry, needsAllRows bool) *specu
 			s.Connector.Activity.BackendPIDs.Delete(pid)
 		})
 	}
-	if !needsAllRows {
-		ctx, cancel := context.WithTimeout(taken.ctx, status.ReportTimeout)
-		defer cancel()
-		_ = s.Relay.GetClient().ReportWrittenBlocks(ctx, taken.rows.describeBlocks(taken.request)) // after a failure, the stream has all rows
-	}
 	return taken
+}
+
+// reportBlocks returns whether the transaction remains usable. After a failure the stream has all rows, but equal rows do not
+// justify an omitted column: a rollback to a savepoint lets another commit change that column after its comparison.
+func (s *Speculator) reportBlocks(taken *speculation, needsAllRows bool) bool {
+	blocks := protocol.WrittenBlocks{PreviewRequest: taken.request}
+	if !needsAllRows {
+		blocks = taken.rows.describeBlocks(taken.request)
+	}
+	ctx, cancel := context.WithTimeout(taken.ctx, status.ReportTimeout)
+	defer cancel()
+	return s.Relay.GetClient().ReportWrittenBlocks(ctx, blocks) == nil || taken.comparer.writer == nil
 }
 
 var (

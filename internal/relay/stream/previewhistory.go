@@ -60,13 +60,16 @@ func (h *PreviewHistory) findPreview(xid pg.XID) (index int) {
 	return slices.IndexFunc(h.previews, func(sent *sentPreview) bool { return sent.preview.XID == xid })
 }
 
-// SetWrittenBlocks ignores blocks that the stream's last preview of that transaction has not had.
-func (h *PreviewHistory) SetWrittenBlocks(blocks protocol.WrittenBlocks) {
+// SetWrittenBlocks reports false and ignores the blocks, unless the stream's last preview of that transaction has had them and is complete.
+func (h *PreviewHistory) SetWrittenBlocks(blocks protocol.WrittenBlocks) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if index := h.findPreview(blocks.XID); index >= 0 && blocks.Count <= h.previews[index].blockCount {
-		h.previews[index].written = blocks
+	index := h.findPreview(blocks.XID)
+	if index < 0 || blocks.Count > h.previews[index].blockCount || !h.previews[index].preview.IsComplete() {
+		return false
 	}
+	h.previews[index].written = blocks
+	return true
 }
 
 // isBlockWritten reports whether the applier has written the rows to which filter would convert block. h may be nil.
