@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -95,9 +96,10 @@ func (r *Result) formatKeyedInstallation(table *stagedTable, destination *target
 		return fullInstallation
 	}
 	// The first reduction usually leaves nothing to merge.
-	return fmt.Sprintf(`BEGIN %s IF EXISTS (%s) THEN %s IF EXISTS (%[2]s) THEN RAISE unique_violation; END IF; END IF;
-		EXCEPTION WHEN unique_violation OR exclusion_violation THEN PERFORM pgfanout.deallocate_replaced_statements(); %[4]s END;`, formatExecutions(destination, merge.ListReductionStatements(preinstalled.hasOwnRows)),
-		merge.GetPendingQuery(), formatExecutions(destination, merge.ListKeyedMergeStatements(r.getMergeOptions(table, true))), fullInstallation)
+	body := fmt.Sprintf("%s IF EXISTS (%s) THEN %s IF EXISTS (%[2]s) THEN RAISE unique_violation; END IF; END IF;",
+		formatExecutions(destination, merge.ListReductionStatements(preinstalled.hasOwnRows)), merge.GetPendingQuery(),
+		formatExecutions(destination, merge.ListKeyedMergeStatements(r.getMergeOptions(table, true))))
+	return store.FormatExceptionBlock(body, "unique_violation OR exclusion_violation", fullInstallation)
 }
 
 // IsPreinstalled reports whether Load has done a part of the Copy entry's work beside the stream.

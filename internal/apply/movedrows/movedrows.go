@@ -99,7 +99,7 @@ func (r Rows) GetUpdateSQL(columns []entry.KeyColumn) string {
 
 // formatAttempt takes PL/pgSQL statements. They fail if DDL has changed the type or the constraints of a column since the capture.
 func formatAttempt(body string) string {
-	return "BEGIN " + body + " EXCEPTION WHEN data_exception OR integrity_constraint_violation OR generated_always THEN PERFORM pgfanout.deallocate_replaced_statements(); END;"
+	return store.FormatExceptionBlock(body, "data_exception OR integrity_constraint_violation OR generated_always", "")
 }
 
 // GetRevealSQL returns the statement that follows the insertion of an entry.MoveRevealed.

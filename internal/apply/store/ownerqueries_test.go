@@ -32,3 +32,28 @@ func TestProbeLeavesNoStatementOfAnOwner(t *testing.T) {
 		})
 	}
 }
+
+// Each handler catches the error of code that has prepared a statement under one of the applier's names.
+func TestHandlersDeallocateReplacedStatements(t *testing.T) {
+	t.Parallel()
+	conn := pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
+	_, err := Open(t.Context(), conn, "handled")
+	topology.RequireNoError(t, err)
+	pgserver.MustExec(t, conn, `CREATE SEQUENCE public.call_count;
+		CREATE FUNCTION public.fail_once() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+			IF nextval('public.call_count') > 1 THEN RETURN 0; END IF;
+			PREPARE "7" AS SELECT; PREPARE stmtcache_0 AS SELECT; PREPARE unrelated AS SELECT;
+			RAISE unique_violation; END $$`)
+	for _, sql := range []string{
+		"SELECT pgfanout.replace_rows('SELECT public.fail_once()', 'SELECT', false)",
+		"SELECT pgfanout.change_key(ARRAY['SELECT public.fail_once()'], 'SELECT')",
+		"SELECT pgfanout.try_update('SELECT public.fail_once()')",
+		"DO $$ " + FormatExceptionBlock("PERFORM public.fail_once();", "unique_violation", "") + " $$",
+	} {
+		pgserver.MustExec(t, conn, "ALTER SEQUENCE public.call_count RESTART;"+sql)
+		if actual := pgserver.MustQueryValue[string](t, conn, "SELECT string_agg(name, ' ') FROM pg_prepared_statements WHERE from_sql"); actual != "unrelated" {
+			t.Fatalf("prepared statements after %s: expected only \"unrelated\", actual %q", sql, actual)
+		}
+		pgserver.MustExec(t, conn, "DEALLOCATE unrelated")
+	}
+}

@@ -46,3 +46,8 @@ func (l WakeLock) QueueUnlock(conn *pipeline.Conn) {
 
 // GetPrepareSQL returns the statement that prepares a transaction.
 func GetPrepareSQL(gid string) string { return "PREPARE TRANSACTION " + pg.QuoteLiteral(gid) }
+
+// FormatExceptionBlock returns a PL/pgSQL block that runs fallback after one of the exception conditions in body, which may call executors.
+func FormatExceptionBlock(body, conditions, fallback string) string {
+	return "BEGIN " + body + " EXCEPTION WHEN " + conditions + " THEN PERFORM pgfanout.deallocate_replaced_statements(); " + fallback + " END;"
+}
