@@ -99,6 +99,15 @@ every write to a socket precedes every later read of any socket, and `sync.Pool`
 The scenario passed 2 of 2 runs without the overlay, and failed 3 of 3 with its first two changes. After the fix, about 230 scenarios ran with all three changes without a report.
 CI does not use the overlay, because it depends on the source of one Go release.
 
+## Delayed daemons
+
+A race in a test usually assumes that a daemon is faster than the test. We therefore ran the tests without the race detector, and with an overlay of `net/net.go` that delays only the daemons, by up to 250 ms
+in one of 60 reads and writes. One run each of `internal/apply`, `copier`, `lease`, `relay`, `cli`, `cli/status`, `majorupgradetest` and `upgradetest` had two failures:
+
+- The case `downstream slot` of `TestUpgrade` took its digest of the schema `pgfanout` before the previous release had dropped its staging tables. It now awaits that drop.
+  With the drop delayed by 3 s, it failed without the wait, and passed with it.
+- In `TestDDLPassesQueriesWithAnotherLockOrder`, the server's `deadlock_timeout` of 1 s canceled the reader before the applier had released its locks. That is the real-time behavior under test, so the test is unchanged.
+
 ## One library for the scripts
 
 The 21 libraries defined 37 functions more than once. Equal definitions were merged. Where only a timeout differed, it became an argument. Where the meaning differed,
