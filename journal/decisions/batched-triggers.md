@@ -69,3 +69,6 @@ In `subscriber_audit`, 39% of the backend's time is the trigger, and most of the
 `TestRandomProvenTriggers` compares the events and rows with those of built-in replication. It fails without the order between tables, and without the barrier of a reading trigger. The tests in `batchedtrigger_test.go` fail without the hash,
 without the end of a batch at a repeated row, and if a batch mixes both kinds of time. The fault campaign's feature `triggers` gives one subscriber an ordinary owner and two such triggers. Its first check took a copy's
 subtransactions for merged versions, and now uses the top-level XID.
+
+An independent test compared three subscribers (a superuser's tables, an ordinary owner's, and declared functions) with built-in replication, for 150 s each on PostgreSQL 15 and 18. It had audit, summary, counter, history, lookup and
+`now()` triggers, 106,000 transactions, and 96 kills and pauses of the relay and the appliers. All tables and the order of 121,000 audit rows were equal, in about a twentieth as many subscriber transactions.

@@ -58,3 +58,9 @@ From the same profile. [Transactions in doubt](transactions-in-doubt.md) has wha
 - Autovacuum spends its time in `TransactionIdIsInProgress`. That function caches one XID, so the rows that a batch inserts should be cheap; the replaced versions are not.
   A writer could keep the TIDs that its lookup finds, and read them in its next batch. That would need no `RETURNING`, log table or further connection.
 - While only prepared transactions have written an empty table, each of them calls `record_written_leaves`, which scans the uncommitted records of the others: 1 to 2 ms each.
+
+## Independent test
+
+52,000 transactions on eight tables of three owners, with quotes, backslashes and format directives in ten types, ran through 56 kills and pauses on PostgreSQL 15 and 18. A trigger changed five settings of the text forms. No row differed,
+and a conflict in a call's second statement named its row and left no change. One variant did differ: a function that is declared in `row_local_triggers` and sets `array_nulls = off` changed the later rows of its own statement.
+Such a function is not row-local, and no function with `SET` has a proof.

@@ -54,7 +54,8 @@ From the start of the process to the first new row took 103 to 144 ms with none,
 The search runs once in every backend that has waited for `deadlock_timeout`, and follows the queue, so a reader behind a waiting `ALTER TABLE` overflows its own array too. An overflow need not crash at once.
 
 An independent test reached such a wait in four ways. The lock watcher cancels no wait while a running process also holds the lock, so followed DDL, `TRUNCATE` and a copy each waited without a limit.
-The write fence set `deadlock_timeout = 100ms` on the publisher, and then waited for 500 ms.
+The write fence set `deadlock_timeout = 100ms` on the publisher, and then waited for 500 ms. With 5,000 prepared transactions on PostgreSQL 18.6, an added column ended the subscriber's
+backend with SIGSEGV, and `promote` the publisher's. Neither happened after the fix, also with the applier paused during its wait.
 
 | Option | Result |
 |---|---|

@@ -126,4 +126,8 @@ Two fault campaigns ran a build with thresholds low enough to use every change: 
 The first failed its count of trigger calls, as did an ordinary build, because that check misidentified a copy. A third campaign aborted after 7 faults at a documented stop of `resync --rewind`. By its record, the 40 violations that it then reported follow from that abort; its final tables were not compared. The run with 14 faults omitted the faults that erase commits.
 Removing the check of the key or of the table's end from a hinted lookup fails `TestHotRowsAreFoundByTID`.
 
-While the 5,000 were being released for a `LOCK TABLE`, its backend crashed in PostgreSQL 18.6. By reading, the deadlock detector sizes `visitedProcs` for `MaxBackends`, but also visits prepared transactions. The manual has the precaution.
+While the 5,000 were being released for a `LOCK TABLE`, its backend crashed in PostgreSQL 18.6. By reading, the deadlock detector sizes `visitedProcs` for `MaxBackends`, but also visits prepared transactions. [Lock conflicts](lock-conflicts.md#the-servers-deadlock-detector) has the applier's protection.
+
+An independent test ran paced loads with 700 overlapping transactions in doubt, for 220 s on PostgreSQL 15 and 250 s on 18: 342,000 commits on hot rows of a plain and a partitioned table, for a superuser and an ordinary owner.
+It had 18 `VACUUM FULL` or `CLUSTER` and 23 `VACUUM` on the subscribers, 20 `TRUNCATE`, 15 kills and pauses, and 7 failovers of a subscriber that its applier survived. No row or GID differed.
+`pg_stat_statements` showed thousands of TID reports and passes for hint bits.
