@@ -54,6 +54,7 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 	if hasBegin {
 		statements = current.takeRows().GetStatements(boundaries)
 	}
+	writeCount := len(boundaries)
 	conn := e.writer.Conn
 	conn.Begin()
 	_, e.waits.IsInPrepare = current.(*PrepareTransaction)
@@ -85,6 +86,8 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 		}
 		if len(boundaries) == 0 {
 			e.writer.FinishTransaction()
+		} else if len(boundaries) == writeCount-1 {
+			e.writer.QueueEarlyGuards() // only the first Write runs in parallel with all earlier transactions
 		}
 	}
 	e.writer.QueueTIDReport()

@@ -22,7 +22,7 @@ import (
 //   - runs as the table's owner, who has no access to the schema pgfanout; or
 //   - is a COPY or TRUNCATE, which is analyzed at each execution.
 //
-// The guard is then a statement of its own, at the end of the transaction.
+// The guard is then a statement of its own, which follows the table's last statement in the transaction.
 
 const (
 	// codeOutdatedModel is the SQLSTATE of pgfanout.require_definition.
@@ -106,6 +106,19 @@ func (w *Writer) queueGuard(t *Table) {
 	}
 	for _, sql := range t.definition.guardStatements {
 		w.Conn.Queue(sql)
+	}
+}
+
+// QueueEarlyGuards queues the deferred guards that need no further lock, so that they can run before the transaction
+// waits for another. A further statement on such a table defers its guard again.
+func (w *Writer) QueueEarlyGuards() {
+	for table := range w.unguardedTables {
+		// Later statements can lock further partitions or chunks, and deferred triggers can alter a table.
+		if table.IsPartitioned() || table.IsHypertable() || table.hasCode || table.definition.partitionRecordSQL != "" {
+			continue
+		}
+		w.queueGuard(table)
+		delete(w.unguardedTables, table)
 	}
 }
 

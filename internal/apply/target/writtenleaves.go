@@ -9,6 +9,9 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
+// recordTablesSQL is one statement for all tables of a transaction that are their own leaves.
+const recordTablesSQL = "SELECT pgfanout.record_written_leaves(NULL, $1::pg_catalog.text::pg_catalog.oid[])"
+
 // Leaf is a replicated table or one of its leaf partitions.
 type Leaf struct{ TableOID, OID pg.OID }
 
@@ -45,7 +48,11 @@ func (l *WrittenLeaves) getRecordSQL(t *Table) string {
 		}
 	}
 	record := &leafRecord{written: written}
-	if oids != nil && t.Source.Name.Namespace != "pgfanout" {
+	switch {
+	case oids == nil || t.Source.Name.Namespace == "pgfanout":
+	case len(oids) == 1 && oids[0] == fmt.Sprint(t.OID):
+		record.sql = recordTablesSQL
+	default:
 		record.sql = fmt.Sprintf("SELECT pgfanout.record_written_leaves(%d::pg_catalog.oid, '{%s}')", t.OID, strings.Join(oids, ","))
 	}
 	t.leafRecord.Store(record)
@@ -67,8 +74,18 @@ func (w *Writer) addLeafRecord(t *Table, kinds OperationKind) {
 
 // queueLeafRecords follows the statements of a transaction.
 func (w *Writer) queueLeafRecords() {
-	for _, sql := range w.leafRecords {
-		w.Conn.Queue(sql)
+	var tableOIDs []string
+	for table, sql := range w.leafRecords {
+		if sql == recordTablesSQL {
+			tableOIDs = append(tableOIDs, fmt.Sprint(table.OID))
+		} else {
+			w.Conn.Queue(sql)
+		}
 	}
 	clear(w.leafRecords)
+	if tableOIDs != nil {
+		w.Conn.StartStatement(recordTablesSQL, 1)
+		w.Conn.AppendText([]byte("{" + strings.Join(tableOIDs, ",") + "}"))
+		w.Conn.FinishStatement()
+	}
 }

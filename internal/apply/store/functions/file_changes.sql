@@ -38,14 +38,17 @@ BEGIN
 END $$;
 
 -- Follows the writes of a transaction to a table whose given leaves are not known to be written. The statistics only omit leaves.
+-- If root is NULL, each of leaves is a table of its own.
 CREATE OR REPLACE FUNCTION pgfanout.record_written_leaves(root oid, leaves oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     leaf oid;
 BEGIN
-    FOR leaf IN SELECT listed FROM unnest(leaves) listed WHERE pg_stat_get_xact_tuples_inserted(listed) > 0 OR NOT (SELECT current_setting('track_counts')::boolean) LOOP
+    FOR leaf IN SELECT listed FROM unnest(leaves) listed
+        WHERE CASE WHEN pg_stat_get_xact_tuples_inserted(listed) > 0 OR NOT (SELECT current_setting('track_counts')::boolean) THEN NOT EXISTS (
+            SELECT FROM pgfanout.file_changes WHERE table_oid = coalesce(root, listed)::regclass AND leaf_oid = listed AND recorded_oid = coalesce(root, listed) AND has_rows OFFSET 0) END
+    LOOP
         CONTINUE WHEN pgfanout.has_blocks(leaf) IS NOT TRUE; -- this transaction has not locked a leaf that another has
-        CONTINUE WHEN EXISTS (SELECT FROM pgfanout.file_changes WHERE table_oid = root::regclass AND leaf_oid = leaf AND recorded_oid = root AND has_rows);
-        PERFORM pgfanout.add_file_changes('written', root, ARRAY[leaf], ARRAY[pg_relation_filenode(leaf)]);
+        PERFORM pgfanout.add_file_changes('written', coalesce(root, leaf), ARRAY[leaf], ARRAY[pg_relation_filenode(leaf)]);
     END LOOP;
 END $$;
 
