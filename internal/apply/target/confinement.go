@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -111,12 +110,7 @@ func (e *MissingExecutorError) loadExecutor(ctx context.Context, conn *pgx.Conn,
 
 // formatCall returns a statement that executes the value of the text expression. If hasResult, both return one bigint.
 func (e *executor) formatCall(expression string, hasResult bool) string {
-	return e.formatCallWith(expression, strconv.FormatBool(hasResult))
-}
-
-// formatCallWith takes hasResult as SQL. NULL is false, and also has the effect of formatTriggerFiring.
-func (e *executor) formatCallWith(expression, hasResult string) string {
-	return fmt.Sprintf("SELECT pgfanout.leave_executor(pgfanout.enter_executor('%d', '%s', %t), %s(%s, %s))", e.oid, e.version, e.hasCode, e.name, expression, hasResult)
+	return fmt.Sprintf("SELECT pgfanout.leave_executor(pgfanout.enter_executor('%d', '%s', %t), %s(%s, %t))", e.oid, e.version, e.hasCode, e.name, expression, hasResult)
 }
 
 // formatTriggerFiring returns the statement after which no trigger event is pending.

@@ -1,6 +1,7 @@
 package target
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -74,11 +75,23 @@ func (w *Writer) queueCall() {
 	call := w.call
 	w.call = executorCall{commands: call.commands[:0]}
 	w.Conn.RecordStatementScan()
-	hasResult := "false"
-	if call.firesTriggers {
-		hasResult = "NULL"
-	}
-	w.Conn.StartStatement(call.executor.formatCallWith("$1::pg_catalog.text", hasResult), 1)
+	w.Conn.StartStatement(call.executor.formatPreparedCall(call.firesTriggers), 1)
 	w.Conn.AppendText(call.commands)
 	w.Conn.FinishStatement()
+}
+
+// formatPreparedCall is formatCall for the commands $1, and can add the effect of formatTriggerFiring. It inlines
+// pgfanout.enter_executor, so that the executor is checked once for each plan; see pgfanout.require_executor.
+func (e *executor) formatPreparedCall(firesTriggers bool) string {
+	settings := "pg_catalog.current_setting('search_path'), pg_catalog.current_setting('client_encoding'), " +
+		"pg_catalog.current_setting('DateStyle'), pg_catalog.current_setting('session_replication_role')"
+	if e.hasCode {
+		settings += ", pgfanout.set_user_search_path()"
+	}
+	hasResult := "false"
+	if firesTriggers {
+		hasResult = "NULL"
+	}
+	return fmt.Sprintf("SELECT pgfanout.leave_executor(CASE WHEN pgfanout.require_executor('%d', '%s') THEN ARRAY[%s] END, %s($1::pg_catalog.text, %s))",
+		e.oid, e.version, settings, e.name, hasResult)
 }

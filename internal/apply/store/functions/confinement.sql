@@ -154,6 +154,13 @@ EXCEPTION WHEN raise_exception THEN
     RETURN settings;
 END $$;
 
+-- The check of enter_executor for a prepared statement that calls the executor at once. The planner evaluates it, and any later change
+-- of the executor discards that plan before the backend can see the new definition. enter_executor is volatile, and so takes a new snapshot.
+CREATE OR REPLACE FUNCTION pgfanout.require_executor(executor_oid oid, executor_version xid) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN pgfanout.enter_executor(executor_oid, executor_version, false) IS NOT NULL;
+END $$;
+
 -- Restores the settings, and fails if the owner's code has left anything else that would run as the applier's role. SET LOCAL
 -- can hide the value of a session, so it also restores those that seem unchanged. The first statement must not depend on search_path.
 CREATE OR REPLACE FUNCTION pgfanout.leave_executor(settings text[], result bigint) RETURNS bigint LANGUAGE plpgsql AS $$
