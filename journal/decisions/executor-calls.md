@@ -50,6 +50,29 @@ cannot be rewound. `money` passes through a cursor, because its text depends on 
 
 A call without a statement takes about 70 µs with 30 prepared statements: 10 to enter, 6 in the executor, and 40 to leave. Its profile is flat, and `pg_prepared_statement` is the largest part with 13%. No change was found that saves more than a tenth.
 
+## Between two commits
+
+A survey of 48 workloads against 10f5c061 (one run each, 8 cores, tmpfs) found the geometric mean of every suite higher, and two groups of workloads slower: those whose PREPAREs
+chain on hot rows, by 27% to 49%, and `tenant_schemas`, by 41%. In both, statements that 10f5c061 did not need lay between two commits.
+
+In one backend with 30 prepared statements, a call that updates one row took 104 µs of CPU time, and the same statement outside an executor 16 µs (busy machine, medians of 25 rounds).
+Entering took 19 µs, the executor with `EXECUTE` and the deferred triggers 25 µs, and leaving 43 µs, in about equal parts for the settings and the scan of the prepared statements.
+
+The rates are medians of three alternating runs on 8 cores and tmpfs, with four workloads side by side. The variants of a run followed each other in a fixed order.
+
+| Option | Result |
+|---|---|
+| **Guards follow the first write of a batch, and unpartitioned tables share one call of `record_written_leaves`** | Taken. `tenant_schemas`: from 49,916 (49,198 to 51,857) to 75,030 (64,377 to 75,560) txn/s. Each connection had analyzed 300 guards after its last wait. The workloads with PREPAREs did not change. |
+| `record_written_leaves` also follows the first write | Rejected. No worker then sees the records of its predecessors, so each adds its own: 1,248 ms in that function instead of 279 (single runs, busy). |
+| **The planner checks the executor** | Taken. A prototype that omitted the check gave `hot_rows_two_phase_10` 13,922 instead of 12,267 txn/s, `ledger_two_phase_33` 7,069 instead of 6,292, `tpcc_two_phase_10` 8,755 instead of 8,004, and `stock_two_phase_20` 10,764 instead of 10,468. |
+| The check as a domain literal, like a guard | Rejected by reading. No lock protects a function, and the server marks a statement valid after its analysis, so it would lose an invalidation that arrives meanwhile. One that arrives during planning is kept. |
+| A write of fewer than 4 or 8 operations joins the next one, and `minWriteSize` is 24 | Rejected: within 6% on those four workloads, in both directions. |
+| `leave_executor` with an array instead of `\|\|`, or inlined into the call | Rejected: 0 and 5 µs less. |
+| Each worker frees a block of 2 MiB at its start, so that glibc keeps its heap | **A wrong guess.** In the test backend, `brk` and page faults took a third of a call. Real workers had no fewer page faults with it. |
+| Names of prepared statements that SQL cannot spell, instead of the scan | Not built. The protocol can truncate a name inside a character and SQL cannot, but only in multibyte encodings, and a pooler renames statements. |
+
+Chained PREPAREs remain slower than at 10f5c061, which wrote such tables [directly and unsafely](confinement-roles.md#the-direct-path). Each cycle has two dependent calls.
+
 ## What remained with 5,000 transactions in doubt
 
 From the same profile. [Transactions in doubt](transactions-in-doubt.md) has what became of the first two items.

@@ -23,5 +23,6 @@ Several workloads were at or below built-in replication, or slower than at 10f5c
 | Many INSERTs (`upsert_rollups`) | The backends take 45% more CPU time than at 10f5c061, probably because an executor cannot use COPY. | COPY outside the executor is [unsafe](confinement-roles.md#the-direct-path). |
 | 300 columns with PREPAREs | The profile is flat; starting the plans takes 20%. | |
 | The start of a session | About 0.2 s, against 0.04 s for built-in replication: some 60 queries of at most 5 ms, and the check of the files with 15 to 29 ms. | Each proves something. Two of three digests of the store's functions were redundant, and are gone. |
+| The first copy of 2,500 small tables | About 90 s, or 36 ms for each table, in some 15 statements of which none dominates. The whole benchmark took as long with 10f5c061. | |
 | Cold data | `cold-data --scale 0.25` gave 18,313 and 23,473 txn/s, against 3,825 for built-in replication. With 16 instead of 6 parallel batches, of which the pool permits 10, it gave 23,040 and 24,394. | The disk was the limit. In an earlier SQL experiment, prefetching by a bitmap scan gained 1.7x with `io_method = sync`, but only 1.15x with the default of PostgreSQL 18. |
 | Lag at light load | A batch needs six statements and one guard for each table. An earlier trace found 154 µs in the relay and the applier. | The executor call adds at least 70 µs, and no design without it is safe. |
