@@ -123,7 +123,7 @@ func loadTriggerProofs(ctx context.Context, conn *pgx.Conn, definitions []*defin
 // queueTriggerProof adds the trigger's function to proofs once the batch has proven it.
 func queueTriggerProof(batch *pgx.Batch, trigger triggerRow, proofs map[pg.OID]*triggerProof) {
 	summary, isSupported := triggersource.Summarize(string(trigger.FunctionSource))
-	if !isSupported {
+	if !isSupported || summary.MayJoin {
 		return
 	}
 	functionNames := append([]string{}, summary.FunctionNames...)

@@ -32,6 +32,8 @@ type Summary struct {
 	AssignedColumns []string
 	// MaySkipChange reports that the function can return OLD or NULL.
 	MaySkipChange bool
+	// MayJoin reports a statement that reads several tables. The planner settings of a batch can make its time quadratic.
+	MayJoin bool
 }
 
 var (
@@ -59,6 +61,7 @@ func Summarize(source string) (summary Summary, isSupported bool) {
 	if !isSupported || slices.ContainsFunc(tokens, isRejected) || !p.parseFunction() {
 		return Summary{}, false
 	}
+	p.MayJoin = hasJoin(tokens)
 	slices.Sort(p.FunctionNames)
 	p.FunctionNames = slices.Compact(p.FunctionNames)
 	return p.Summary, true

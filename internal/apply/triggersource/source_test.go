@@ -56,6 +56,25 @@ func TestSummaryListsNamesAndEffects(t *testing.T) {
 	}
 }
 
+func TestSummaryReportsJoins(t *testing.T) {
+	t.Parallel()
+	for statement, expected := range map[string]bool{
+		"PERFORM FROM a JOIN b USING (id)":                                                                     true,
+		"PERFORM FROM a, a other WHERE a.id = other.parent":                                                    true,
+		"n := (SELECT count(*) FROM a WHERE id IN (SELECT id FROM b))":                                         true,
+		"UPDATE a SET n = b.n FROM b":                                                                          true,
+		"DELETE FROM a USING b":                                                                                true,
+		"PERFORM FROM a; DELETE FROM b; UPDATE c SET n = 1, m = 2":                                             false,
+		"SELECT f(a, b), c INTO n FROM a WHERE a IS DISTINCT FROM b FOR UPDATE":                                false,
+		"UPDATE a SET hour = extract(hour FROM NEW.at) RETURNING 1, 2":                                         false,
+		"INSERT INTO a SELECT 1, 2 FROM b ORDER BY 1, 2 ON CONFLICT (id) DO UPDATE SET n = 1, m = 'from a, b'": false,
+	} {
+		if summary, isSupported := Summarize("DECLARE n int; BEGIN " + statement + "; END"); !isSupported || summary.MayJoin != expected {
+			t.Errorf("%s: expected MayJoin = %t, actual %t, supported %t", statement, expected, summary.MayJoin, isSupported)
+		}
+	}
+}
+
 func TestStatementsOutsideTheSubsetAreRejected(t *testing.T) {
 	t.Parallel()
 	for _, statement := range []string{
