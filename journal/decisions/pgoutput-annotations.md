@@ -77,6 +77,27 @@ Built-in subscribers on 15, 17 and 18, with `two_phase`, `streaming`, `binary` a
 Their rows were equal at the end, and `pg_recvlogical` had the same 871,498 rows and messages as a real slot, in the same order, apart from repetitions.
 A second run of 30 minutes added the packed headers, an applier, and the three SQL functions after each of 235 faults, with the same result. Neither run had a failover of the publisher, or DDL other than TRUNCATE.
 
+## Independent test
+
+A model that had not written the server ran five loads, of 22 minutes and 250,000 transactions in total, on publishers 15 to 18 with a synchronous standby and two relays.
+The load had messages of both kinds, savepoints, prepared transactions, `COPY`, `TRUNCATE`, DDL, and the origins of sessions, of an upstream subscription and of its table synchronizations.
+The 298 faults were 159 kills and 61 stops of relays, 17 kills and 4 failovers of the publisher, and 57 kills of a client or a subscriber.
+
+| Client | Result |
+|---|---|
+| psycopg2 with `two_phase`, from `0/0`; pgjdbc in binary, with `pg_replication_slot_advance` at each start; on 16 to 18, pglogrepl with `origin = none` | 3.9 million messages and their LSNs equaled those of real slots, which had been created on the standby where the load had a failover. Only psycopg2 received repetitions |
+| 732 slots that were created in SQL, about half of them then advanced, through random relays | Each stream started exactly at the returned LSN |
+| Built-in subscriptions with `two_phase`, and with `origin = none` | The checksums were equal |
+
+It found one defect, and two omissions of the manual:
+
+- **A restarted relay ended healthy streams of another relay.** While it released the slots of its earlier process, it took over a slot whose client had just moved, if the other relay was stopped and did not answer.
+  The client only had to reconnect. That cleanup now never takes a slot from another relay. `TestRestartedRelayReleasesOnlyItsOwnSlots` failed before the change.
+- A message has the LSN of its record's end, which is also the LSN of the next row. A real slot merges subtransactions by LSN, and sent the row first in about 1 of 450 transactions. The relay keeps the order of the WAL, and the comparison above undid that exchange.
+- `CREATE SUBSCRIPTION` does not send `origin = none` to a server that reports version 15. The relay reports the publisher's version, because the subscriber's catalog queries depend on it.
+
+The first guess for the ended streams was a failover, which the error's text also names; eight failovers did not reproduce them. One further load was discarded, because a deliberately mutated relay had replaced its binary; the comparison reported that mutation's row LSNs.
+
 ## Limits
 
 - The LSN of Begin Prepare ignores records before the first heap record. Counting them would create transactions for the records of parallel workers.

@@ -256,3 +256,26 @@ func TestAsynchronousFailoverLosesOnlyAffectedSlots(t *testing.T) {
 		})
 	}
 }
+
+// A restarted relay releases the slots of its earlier process. It must keep a slot that another relay has taken meanwhile, even if that relay does not answer.
+func TestRestartedRelayReleasesOnlyItsOwnSlots(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, topology.Options{RelayCount: 2})
+	for _, name := range []string{"first", "second"} {
+		f.createSlot(name)
+		f.startStream(name, 0, textOptions, f.Relays[0])
+	}
+	f.Relays[0].Kill()
+	f.Relays[1].Kill()
+	takeover := f.Publisher.ConnectForTest(t)
+	pgserver.MustExec(t, takeover, "BEGIN; UPDATE pgfanout.slots SET lost_reason = replace(lost_reason, 'relay1', 'relay2') WHERE name = 'reports/first'")
+	requireNoError(t, f.Relays[0].Start())
+	f.waitForValue(f.Publisher, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'transactionid')", "true")
+	pgserver.MustExec(t, takeover, "COMMIT")
+	// The relay releases the slots in the order of their names.
+	const holderSQL = `SELECT substring(lost_reason, '"relay":"(\w+)"') FROM pgfanout.slots WHERE name = `
+	f.waitForValue(f.Publisher, holderSQL+"'reports/second'", "")
+	if actual := f.Publisher.MustQueryText(t, holderSQL+"'reports/first'"); actual != "relay2" {
+		t.Fatalf("holder of slot first: expected relay2, actual %q", actual)
+	}
+}

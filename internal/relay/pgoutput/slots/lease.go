@@ -40,6 +40,8 @@ type Request struct {
 	ShouldWait bool
 	// Revoke is called, possibly repeatedly, if the slot is lost, dropped or taken over during the lease.
 	Revoke func(cause error)
+	// keepsPeerHolder fails with errOtherHolder if the row names another relay, whether or not that relay answers.
+	keepsPeerHolder bool
 }
 
 // Acquire returns a lease of an existing slot, which may be lost.
@@ -106,7 +108,7 @@ func (m *Manager) acquireLease(ctx context.Context, request Request, transition 
 	for deadline := time.Now().Add(handoverTimeout); ; {
 		err := newActiveError(request.Name, m.relayName)
 		if lease.register() {
-			if err = lease.storeHolder(ctx, transition); err == nil {
+			if err = lease.storeHolder(ctx, request, transition); err == nil {
 				return lease, nil
 			}
 			lease.unregister()
@@ -139,7 +141,7 @@ func (l *Lease) unregister() {
 var errOtherHolder = errors.New("the slot names another holder")
 
 // storeHolder applies transition to the row, and makes it name the lease. A lost slot has no holder.
-func (l *Lease) storeHolder(ctx context.Context, transition func(slot.Slot) (slot.Slot, error)) error {
+func (l *Lease) storeHolder(ctx context.Context, request Request, transition func(slot.Slot) (slot.Slot, error)) error {
 	m := l.manager
 	var observed slot.Slot
 	var endedHolder slot.Holder
@@ -161,6 +163,8 @@ func (l *Lease) storeHolder(ctx context.Context, transition func(slot.Slot) (slo
 			return next, err
 		})
 		switch holder := observed.Consumer.Holder; {
+		case errors.Is(err, errOtherHolder) && holder.Relay != m.relayName && request.keepsPeerHolder:
+			return err
 		case errors.Is(err, errOtherHolder) && holder.Relay != m.relayName && m.relay.IsHeldByPeer(ctx, observed):
 			return newActiveError(l.name, holder.Relay)
 		case errors.Is(err, errOtherHolder):

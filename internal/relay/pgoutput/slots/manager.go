@@ -115,13 +115,14 @@ func (m *Manager) Supervise(ctx context.Context) (err error) {
 	return err
 }
 
-// releaseAbandoned removes a holder that has ended from the row. Acquire drops the slot if it is temporary.
+// releaseAbandoned removes a holder that has ended from the row, unless the client has since moved to another relay.
+// Acquire drops the slot if it is temporary.
 func (m *Manager) releaseAbandoned(ctx context.Context, name string) error {
-	lease, err := m.Acquire(ctx, Request{Name: name, Revoke: func(error) {}})
+	lease, err := m.Acquire(ctx, Request{Name: name, Revoke: func(error) {}, keepsPeerHolder: true})
 	if err == nil {
 		return lease.Release(ctx)
 	}
-	if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedObject, wire.CodeObjectInUse) {
+	if errors.Is(err, errOtherHolder) || sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedObject, wire.CodeObjectInUse) {
 		return nil
 	}
 	return err
