@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"testing"
 
@@ -142,6 +143,37 @@ func TestCopyFromStandbyOmitsCommitAfterOverflowedSnapshot(t *testing.T) {
 	resume()
 	c.RequireConverged(t)
 	c.requireFallbacks()
+}
+
+// Each updated row has one TID on the primary, and another in each of the standby's two sessions.
+func TestCopyFromStandbySessionsWithDifferentSnapshots(t *testing.T) {
+	// The relay's fourth connection, which follows the monitor, the guard and the first session, waits for the second update.
+	const loginTriggerSQL = `CREATE FUNCTION delay_login() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+			IF pg_is_in_recovery() AND session_user = 'relay' THEN
+				IF pg_try_advisory_lock(1) OR pg_try_advisory_lock(2) OR pg_try_advisory_lock(3) THEN RETURN; END IF;
+				WHILE NOT EXISTS (SELECT FROM public.item WHERE id = 100 AND quantity = 2) LOOP PERFORM pg_sleep(0.02); END LOOP;
+			END IF;
+		END $$; CREATE EVENT TRIGGER delay_login ON login EXECUTE FUNCTION delay_login();`
+	const updateSQL = "UPDATE item SET quantity = quantity + 1 WHERE id % 100 = 0"
+	c := createStandbyCopy(t, topology.Options{
+		Schema: itemSchema, PublisherOptions: pgserver.Options{Version: 18},
+		PublisherSQL: "ALTER TABLE item SET (fillfactor = 50);" + largeItemRows + loginTriggerSQL + "CREATE ROLE relay LOGIN SUPERUSER; CREATE PUBLICATION items FOR TABLE item",
+	}, "relay")
+	c.subscriber.Keys["max_copy_connections"] = 2
+	topology.RequireNoError(t, c.WriteConfig())
+	resume := c.startBehindPausedStandby()
+	c.Publisher.MustExec(t, updateSQL)
+	resume()
+	waitForRow(t, c.standby, "pg_stat_activity WHERE application_name = 'pgfanout copy' AND state = 'idle in transaction' AND backend_xmin IS NOT NULL")
+	c.Publisher.MustExec(t, updateSQL)
+	c.RequireConverged(t)
+	c.requireFallbacks()
+	// A second attempt would refresh the updated keys, and so remove their duplicates.
+	serverLog, err := os.ReadFile(c.subscriber.Server.LogPath)
+	topology.RequireNoError(t, err)
+	if strings.Contains(string(serverLog), "duplicate") {
+		t.Fatalf("expected no duplicate key in the subscriber's log, actual:\n%s", serverLog)
+	}
 }
 
 func TestCopyContinuesAfterFaultOfStandby(t *testing.T) {
