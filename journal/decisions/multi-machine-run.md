@@ -272,3 +272,59 @@ coordinator --publisher "$PUBLISHER" --ledger "$LEDGER" --data-directory coordin
 The question: do 14 subscribers on separate machines follow 40,000 txn/s with 5,000 open transactions and 5,000 in doubt, when an ordinary role owns their tables?
 How fast do they drain a backlog, where does that time go, and does the history checker find a violation when machines fail at that rate?
 One machine cannot answer that: the subscribers would compete for its cores and its disk, and it has neither a power loss nor a network delay.
+
+[Where the time goes](../where-the-time-goes.md) has the backlog's table.
+
+### Method
+
+| Machines | Cores each | Run |
+|---|---|---|
+| 1 | 8 | The publisher, and the load while it records |
+| 1 | 8 | The proxy of the [paced release](paced-peak.md), the lag probes and the history checker |
+| 2 | 4 | A relay |
+| 3 | 8 | Billing or one of two copies of analytics, and its applier |
+| 1 | 4 | The standby applier of the first copy of analytics |
+| 12 | 4 | A warehouse and its applier |
+
+With 5,000 open and 5,000 prepared transactions, the publisher commits 5,000 to 17,000 a second, and its backends wait mostly for `ProcArrayLock`. Neither `REPEATABLE READ`, which takes fewer snapshots, nor 6 or 32 connections instead of 12
+changed that by more than a fifth. The WAL was therefore recorded, with `synchronous_commit = off`, without autovacuum and without a standby. The subscribers prepared 5,000 transactions first, and the load replaced one of them after every
+1,200 commits, so that each stays in doubt for 150 s at the peak. A program of 200 lines did that with the packages `load` and `pace`, and sampled each machine. It was not kept.
+
+**The history checker can check a recording.** `testbed faults record --features '' --rate 60 --catch-up-timeout 40m` commits its transactions during the recording, and its readers continue through the release.
+Its times then cannot show a PREPARE that arrives late, because each verdict precedes the release. Its readers and its scan of the WAL take up to a core on each subscriber.
+
+Copies of all data directories, the publisher's included, let one recording serve three releases: with faults, as a backlog, and at 40,000 txn/s. After each, the GIDs of billing and analytics were compared with the publisher's,
+the verdicts were delivered, and `testbed compare` checked every slice.
+
+The subscribers run PostgreSQL 18 with `fsync`, `archive_mode`, default autovacuum and tables of an ordinary role. They have 4 GB of shared buffers (the warehouses 2 GB), preallocated WAL and a `vm.dirty_background_bytes` of 64 MiB.
+Without faults, a checkpoint of 162 s starts after 7 s. With faults, `max_wal_size` is 3 GB, and the data is on a loop device that can drop unsynced writes, whose flush takes 0.3 to 0.6 ms instead of 0.1 to 0.2.
+The publisher's data is not on such a device, so its power loss is only a crash. The appliers use TLS, and the round trip is 3 ms.
+
+### First run, 2370f36a
+
+**The peak was not held.** The hosts withheld up to 58% of the machines' CPU time.
+
+| Subscriber at 40,000 txn/s, for 155 s | Steal | p50 | p99 | p99.9 |
+|---|---|---|---|---|
+| Ten warehouses | 2% to 26% | 8 to 28 ms | 686 to 729 ms | 902 to 963 ms |
+| Warehouse 2; warehouse 6 | 20%; 52% | 20; 113 ms | 1.6; 3.3 s | 1.9; 3.8 s |
+| Billing | 20% | 18 s | 46 s | 46 s |
+| Analytics, second copy | 26% | 86 s | 89 s | 89 s |
+| ... in its first 28 s | 1% to 3% | 42 ms | 370 ms | |
+| Analytics, first copy | 46% | 171 s | 255 s | 256 s |
+
+The warehouses share their p99: it is from 12 s in which the proxy's machine had over 50% steal. In the first 72 s, eleven of them had a p99 of 45 to 134 ms.
+
+The first guess for the steal was that the hosts are slow to wake a halted CPU, because a busy loop had seen only 1%. Loops of the lowest priority on all cores then lowered the steal from 41% to 13%, but the rate stayed at 13,700 txn/s against 15,000.
+The second guess was that slow flushes select groups of PREPAREs, which wake more backends. They do, but at equal steal the rate with groups was only about a tenth lower.
+
+The checker found **no violation** in 4,544,696 snapshots, 201,376 commits and 30,285 verdicts, and all 15 subscribers equalled their slices after each release. An error in a script made the faults longer than planned,
+because nothing restarted after a power loss until the end. The partition of the second relay therefore left no relay for 8 s, and the publisher was down for three minutes.
+
+| Fault | Result |
+|---|---|
+| Power loss of the relay that served most appliers | Each replaced its stream in 18 to 75 ms. The highest lag of eleven warehouses was 0.38 to 0.74 s, and of one 1.26 s |
+| The active applier's machine is partitioned | The standby took over after 5.6 s, and commits paused for 6.8 s. The preceding kill had hit the standby |
+| Power loss of analytics | Its recovery took 23 s. 7 s of that were the checkpoint that wrote the state files of 1,752 prepared transactions |
+
+One comparison of the GIDs differed on billing, by 5, because it ran while the verdicts were being delivered. The other two preceded the verdicts, and were equal.
