@@ -50,3 +50,14 @@ A row is stored as the text of its record, and is read back by a cast to the tab
 Without proof, as after `ADD COLUMN` or a rewind, the row is saved instead.
 
 Not built: an UPDATE that was prepared before the widening still pauses the stream at its verdict, if the table has subscriber-only columns.
+
+## Independent test
+
+A model that had not written the code moved regions between two subscribers (PostgreSQL 15 and 18), one narrowing and one widening in the same transaction. The table had 64,000 rows, TOAST values and a subscriber-only column, and was hash-partitioned in the second run.
+About 120 transactions a second moved, rekeyed, deleted and inserted rows, and up to 30 were in doubt. A trigger of the publisher wrote a ledger, against which each reader's snapshot had to be the whole earlier or the whole later slice.
+
+Two runs of 4 and 6 minutes had 43 splits, 20 series of three changes of one filter without waiting, and 25 uses of `repair --key` for edited, missing and extra rows. There were 64 kills or pauses of the appliers, the relays and the subscribers.
+No reader saw a partial copy. The second run ended with equal rows, and no row that stayed in the slice lost its subscriber-only value. The first run's check of those values was wrong for the narrowed side, and that run ended at the stop below.
+
+Two of the series stopped with unknown keys. The second widening had paused the stream, the filter changed again during that pause, and rows crossed it in both directions (`hasAmbiguousReentry`). Release 0.4.0 has the same rule.
+The manual lacked the case, and now names it. The second run continued after it had cleared that column and run `resync --table`.

@@ -43,6 +43,10 @@ The tests had missed it, because none committed a running transaction between th
 | **Sessions with their own snapshots between the same two markers, and a lookup in each that reads the table** | Chosen. Each lookup reads the log since the primary's snapshot again, but only the first queries the primary. |
 
 A session that the guard terminates takes its snapshot with it, so the next range opens new sessions, with new markers. `TestCopyFromStandbyOmitsCommitAfterOverflowedSnapshot` fails with the import.
+A lookup in only the first session survived 16 copies under load, because the sessions start within milliseconds; `TestCopyFromStandbySessionsWithDifferentSnapshots` fails with it.
+
+After the change, two runs of 7 and 3.5 minutes had 60 copies (widened filters, `resync` and `resync --table`) of a table with 64,000 or 160,000 rows, under savepoints and, in the first, transactions in doubt. The standby's replay was paused 18 times.
+The standby was also killed 6 times, stopped 3 times, and promoted and then written 6 times. There were 19 attempts to terminate one of its sessions, 17 exclusive locks on the table, and 11 kills of appliers and relays. Every reader's snapshot and the final rows were correct.
 The measurements below precede this change.
 
 ## Measurements

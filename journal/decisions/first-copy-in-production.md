@@ -69,6 +69,22 @@ the 0.6 s of its CPU time. Its waits were not sampled again after the WAL writer
 
 About 690 further scenarios with `minSwapSize` at 0 found one older bug: a binary `COPY` needs a receive function for the columns that it does not list, too.
 
+## Independent test
+
+A model that had not written the code ran 76 first copies of 24,000 rows into PostgreSQL 18, under writes: 38 variants of a schema, each with a superuser's and an ordinary applier. The schema had an ordinary owner, a standby, an archive,
+foreign keys, triggers, policies, grants, views, sequences and partitions. 24 copies swapped, 39 inserted, 12 stopped at a violated constraint as intended, and one needed a confinement role. Another 24 copies into PostgreSQL 15 all swapped, with transactions in doubt
+and a kill of the applier, the relay or the subscriber in each, and ended with the publisher's rows. `pg_dump --schema-only` never changed, and no reader of the subscriber or its standby saw a part of a copy.
+
+| Finding | Result |
+|---|---|
+| The swap lost the privileges and the comment of the table's row type, which `pg_dump` omits. | Such a table is no longer swapped. |
+| A view, policy or partial index with `IN` on a `varchar` column, or with `BETWEEN ... AND ...`, prevents the swap, because its text changes when it is parsed again. So does `GRANT ... ON ALL SEQUENCES` with an identity column. | Only slower, and now in the manual. These are common, so the figures above hold for fewer schemas than their list of features suggests. |
+| A violated check or unique index is reported with the name of the staging table or its index. | Not changed. The message also has the subscriber's table. |
+
+**The update of `convalidated` stays.** With a filter that left 100 orders without their customer, release 0.4.0, the insertion of an ordinary applier and a superuser's swap all ended with a valid key and those 100 rows.
+The stream checks no such key either. A validation would therefore only select the slower way to the same state, and leaving the key `NOT VALID` would change the schema. The swap marks only a key that was valid before.
+P4 is unchanged: a foreign key whose triggers are enabled `ALWAYS` prevented the swap and stopped the copy, and violated checks, unique indexes and partition bounds stopped both releases.
+
 ## What remains
 
 - A table that is published through its root, a materialized view, an identity column of a partition, or a function of a less privileged owner still sends all tables through one backend. So do more than 200 tables, and an `INSERT` in doubt.

@@ -82,6 +82,16 @@ In a trace of seven minutes after that change, with 100 subscriptions on a busy 
 during two minutes without WAL. The mean was still 1.6, because each isolated record of the publisher, as of a checkpoint or of autovacuum, costs about 40 transactions:
 the position is stored, and the applier stays active until the next heartbeat. Making such an advance cheaper than other activity is the next step.
 
+## Independent test
+
+A model that had not written the code ran one `up` with 40 subscriptions in its shared process, on a busy machine, and found no defect.
+
+- **Idle.** Each event followed an idle state. Rows, prepared transactions, DDL, sequences, a changed publication and `resync --table` arrived within 1 s. So did rows after a kill or pause of the relay, and within 1.1 s after a crash of either server.
+  `wait_for_lsn` returned within 0.1 s for WAL outside the slice. A local `TRUNCATE`, a lock, a paused applier and a paused or crashed subscriber all showed in `status` within 6 s, and `wait` failed in each case that tried it. All 1,600 idle reports were `streaming` without lag.
+  A table that is renamed on the idle subscriber left the state `streaming` for the 12 s of the test.
+- **Under load**, in two runs of about 4 minutes: a conflict, an edited table of the file, a wrong `dsn`, changed publications and filters, `drop`, `resync`, an invalid file, a dropped database, kills of the shared process and of the relays, and a change to 20 subscriptions and back.
+  An edit restarted only its own applier, and all 28 comparisons of all subscribers with their slices were equal.
+
 ## Not done
 
 - While the publisher writes outside a slice, its applier stores the position up to ten times a second, and is not idle. Storing it less often would show as lag,

@@ -60,3 +60,8 @@ the test's definitions always ended a block, and because its changes were still 
 On 32 idle cores, `testbed scale slice --commits 20000000` passed 44, 47.6 and 48 million commits a second, against 5.43, 5.49 and 5.76 at 10f5c061.
 That is 8.7 times by the medians, and **misses the target of ten**. The scan then uses only about five cores, so a serial part limits it. That part was not profiled. The first suspects are the
 network write after each block, and the applier, which writes its 20,000 rows in the same 0.4 s.
+
+## Independent test with real appliers
+
+A model that had not written the code gave 40 appliers of one relay 15 forms of filters, on integers and `varchar`, with NULL, TOAST values and `REPLICA IDENTITY FULL`. Rows moved between the filters, also in prepared transactions, while filters changed and processes were killed.
+Three backlogs of 160,000 commits each had a changed filter, and an added column, a `TRUNCATE` or a `VACUUM FULL`. All 17 comparisons of all subscribers with their slices were equal. A coverage build confirmed that both the router and the scan ran, but no chunk was evicted.
