@@ -75,7 +75,7 @@ func ReadStartTime(ctx context.Context, conn *pgx.Conn) (pg.Timestamp, error) {
 }
 
 // ReadInsertPosition returns the timeline and the LSN at which a primary inserts WAL. The LSN may
-// follow a page header instead of a record.
+// follow a page header instead of a record. The query locks catalogs, so a long transaction uses ReadInsertLSN.
 func ReadInsertPosition(ctx context.Context, conn *pgx.Conn) (timeline pg.TimelineID, lsn pg.LSN, err error) {
 	query := `SELECT ` + sqlconn.TimelineExpression + `, (pg_current_wal_insert_lsn() - '0/0')::int8, system_identifier, ` +
 		formatCommentExpression(upgradeTable) + ` FROM pg_control_system()`
@@ -85,6 +85,14 @@ func ReadInsertPosition(ctx context.Context, conn *pgx.Conn) (timeline pg.Timeli
 		return 0, 0, fmt.Errorf("read the WAL insert position: %w", err)
 	}
 	return timeline + parseUpgrade(upgradeComment, pg.SystemID(serverID)).getRenumbering().TimelineOffset, lsn, nil
+}
+
+// ReadInsertLSN returns the LSN of ReadInsertPosition, and takes no lock.
+func ReadInsertLSN(ctx context.Context, conn *pgx.Conn) (lsn pg.LSN, err error) {
+	if err := conn.QueryRow(ctx, "SELECT (pg_current_wal_insert_lsn() - '0/0')::int8").Scan(&lsn); err != nil {
+		return 0, fmt.Errorf("read the WAL insert LSN: %w", err)
+	}
+	return lsn, nil
 }
 
 // ExportedSnapshot is a snapshot that other connections can import while its transaction lasts.

@@ -252,7 +252,7 @@ func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, sourc
 		return err
 	}
 	return p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, current hosts.Primary) error {
-		_, lsn, err := publisher.ReadInsertPosition(ctx, conn)
+		lsn, err := publisher.ReadInsertLSN(ctx, conn)
 		if err != nil {
 			return err
 		}

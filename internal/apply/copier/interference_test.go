@@ -132,6 +132,16 @@ func TestStatusNamesTheCauseOfRestart(t *testing.T) {
 	top.RequireConverged(t)
 }
 
+// Every query and every new connection of the publisher would queue behind a statement that waits for a catalog.
+func TestCopyDoesNotBlockLocksOnPublisherCatalogs(t *testing.T) {
+	top, _, resume := startPausedCopy(t, topology.Options{Schema: itemSchema, PublisherSQL: largeItemRows + publishAll}, "")
+	waitForRow(t, top.Publisher, `pg_stat_activity guard WHERE application_name = 'pgfanout copy' AND wait_event = 'PgSleep'
+		AND NOT EXISTS (SELECT FROM pg_locks WHERE pid = guard.pid AND locktype = 'relation')`)
+	top.Publisher.MustExec(t, "VACUUM FULL pg_class")
+	resume()
+	top.RequireConverged(t)
+}
+
 func TestStagingTablesAreHidden(t *testing.T) {
 	top, subscriber, resume := startPausedCopy(t, topology.Options{Schema: itemSchema, PublisherSQL: largeItemRows + publishAll},
 		"CREATE ROLE analyst IN ROLE pg_read_all_data; ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO analyst; CREATE PUBLICATION downstream FOR ALL TABLES")

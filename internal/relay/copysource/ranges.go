@@ -48,7 +48,7 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 		err = reader.sendBlocks(ctx, request.Blocks, &result)
 	}
 	if err == nil {
-		_, result.EndLSN, err = publisher.ReadInsertPosition(ctx, conn)
+		result.EndLSN, err = publisher.ReadInsertLSN(ctx, conn)
 	}
 	if err != nil {
 		return result, s.planner.classifyCopyError(table.describeError(ctx, conn, err))

@@ -147,7 +147,12 @@ func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	end, err := p.waitForPublisher(ctx, s.conn)
+	// The guard cannot terminate this transaction, which must therefore lock no catalog. A primary's timeline outlasts the connection.
+	lsn, err := publisher.ReadInsertLSN(ctx, s.conn)
+	if err != nil {
+		return err
+	}
+	end, err := p.waitForInsertPosition(ctx, s.conn, timeline, lsn)
 	if err != nil {
 		return err
 	}
@@ -175,6 +180,11 @@ func (p *copyPlanner) waitForPublisher(ctx context.Context, conn *pgx.Conn) (pg.
 	if err != nil {
 		return pg.Position{}, err
 	}
+	return p.waitForInsertPosition(ctx, conn, timeline, lsn)
+}
+
+// waitForInsertPosition returns the end of the log once that has reached a position that conn has reported.
+func (p *copyPlanner) waitForInsertPosition(ctx context.Context, conn *pgx.Conn, timeline pg.TimelineID, lsn pg.LSN) (pg.Position, error) {
 	if err := p.Relay.FlushWAL(ctx); err != nil {
 		return pg.Position{}, err
 	}
