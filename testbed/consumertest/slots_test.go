@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"syscall"
+	"sync"
 	"testing"
 
 	"pgfanout/internal/base/pg"
@@ -81,7 +82,9 @@ func TestRelaysShareSlots(t *testing.T) {
 			return fmt.Errorf("the command continues after a cancel request: %w", dropper.Conn.CancelRequest(ctx))
 		}
 	})
-	go successor.Close()
+	var closer sync.WaitGroup
+	defer closer.Wait() // the cleanup closes the connection again
+	closer.Go(successor.Close)
 	f.runCommand(dropper, "DROP_REPLICATION_SLOT items WAIT")
 	f.waitForSlotNames("")
 }
