@@ -35,8 +35,9 @@ type tidReport struct {
 }
 
 type reportingStatement struct {
-	relation pg.OID
-	rowCount int
+	relation   pg.OID
+	rowCount   int
+	isPrepared bool
 }
 
 // hashKeys sets w.keyHashes.
@@ -59,7 +60,7 @@ func (w *Writer) shouldUseHints(t *Table, s *shape, operations []Operation) bool
 		return false
 	}
 	w.hashKeys(t, operations)
-	return w.Hints.RecordChanges(w.keyHashes) || w.Hints.NeedsBits.Load() && !operations[0].IsPrepared
+	return w.Hints.RecordChanges(w.keyHashes) || w.Hints.NeedsBits.Load()
 }
 
 // addHintInput follows the other inputs of a statement with shape.usesHints, and sets shape.reportsTIDs.
@@ -82,7 +83,7 @@ func (w *Writer) addHintInput(t *Table, s *shape, operations []Operation) {
 		w.QueueTIDReport()
 	}
 	w.report.keys = append(w.report.keys, w.keyHashes...)
-	w.report.statements = append(w.report.statements, reportingStatement{relation: s.partition.oid, rowCount: len(operations)})
+	w.report.statements = append(w.report.statements, reportingStatement{relation: s.partition.oid, rowCount: len(operations), isPrepared: operations[0].IsPrepared})
 }
 
 // QueueTIDReport queues the statement that passes the TIDs of the queued ones to w.Hints, if they have any. It can follow their commit.
@@ -99,7 +100,7 @@ func (w *Writer) QueueTIDReport() {
 			return
 		}
 		for _, statement := range report.statements {
-			w.Hints.RecordTIDs(statement.relation, report.keys[:statement.rowCount], tids)
+			w.Hints.RecordTIDs(statement.relation, report.keys[:statement.rowCount], tids, statement.isPrepared)
 			report.keys = report.keys[statement.rowCount:]
 			tids = tids[statement.rowCount*len(hint.TID{}):]
 		}
