@@ -77,7 +77,7 @@ func (t *Tracker) SetBits(ctx context.Context, detector *idle.Detector, connect 
 func (t *Tracker) runPass(ctx context.Context, conn *pgx.Conn, growth *growthReader) error {
 	ctx, cancel := context.WithTimeout(ctx, passTimeout)
 	defer cancel()
-	queued := t.takeQueued(time.Now())
+	queued := t.takeQueued()
 	if len(queued) == 0 {
 		return cmp.Or(task.Sleep(ctx, passInterval), growth.runPass(ctx, conn, t))
 	}

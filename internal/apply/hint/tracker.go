@@ -13,7 +13,6 @@ package hint
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"pgfanout/internal/base/pg"
 )
@@ -26,10 +25,8 @@ const (
 	minHotChangeCount = 24
 	// changeCountMask selects the counter of a slot. Its other bits are those of a KeyHash.
 	changeCountMask = 0xff
-	// maxQueuedCount bounds the TIDs of one tidQueue.
+	// maxQueuedCount bounds the TIDs that await SetBits.
 	maxQueuedCount = 1 << 18
-	// minVerdictDelay is the least time for which the TIDs of a prepared transaction stay queued. A read before its verdict sets no bit.
-	minVerdictDelay = time.Second
 )
 
 // KeyHash identifies a row by its table and key.
@@ -44,24 +41,6 @@ type slot struct {
 	tid     TID
 }
 
-// tidQueue holds TIDs that await SetBits.
-type tidQueue struct {
-	tids  map[pg.OID][]TID // by relation
-	count int
-}
-
-// addTIDs discards those beyond maxQueuedCount.
-func (q *tidQueue) addTIDs(relation pg.OID, tids ...TID) {
-	if tids = tids[:min(len(tids), maxQueuedCount-q.count)]; len(tids) == 0 {
-		return
-	}
-	if q.tids == nil {
-		q.tids = map[pg.OID][]TID{}
-	}
-	q.tids[relation] = append(q.tids[relation], tids...)
-	q.count += len(tids)
-}
-
 // Tracker finds the rows that change often, and keeps their TIDs, in constant memory. It is safe for concurrent use.
 type Tracker struct {
 	// NeedsBits is set while the subscriber has so many prepared transactions that SetBits saves time.
@@ -69,11 +48,9 @@ type Tracker struct {
 
 	mutex       sync.Mutex
 	slots       *[slotCount]slot // nil until the first change
-	grownTables map[uint32]bool  // by OID
-
-	// The TIDs of prepared transactions enter newPrepared, and advance to oldPrepared and then to ready, each time at nextAdvanceTime.
-	ready, newPrepared, oldPrepared tidQueue
-	nextAdvanceTime                 time.Time
+	queued      map[pg.OID][]TID // by relation
+	queuedCount int
+	grownTables map[uint32]bool // by OID
 }
 
 func (k KeyHash) getFingerprint() uint32 { return uint32(k>>32) &^ changeCountMask }
@@ -122,15 +99,15 @@ func (t *Tracker) AppendTIDs(dst []TID, keys []KeyHash) []TID {
 	return dst
 }
 
-// RecordTIDs takes the TIDs at which a statement has found the rows of keys, concatenated. isPrepared describes its transaction.
-func (t *Tracker) RecordTIDs(relation pg.OID, keys []KeyHash, tids []byte, isPrepared bool) {
+// RecordTIDs takes the TIDs at which a statement has found the rows of keys, concatenated.
+func (t *Tracker) RecordTIDs(relation pg.OID, keys []KeyHash, tids []byte) {
 	needsBits := t.NeedsBits.Load()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	queue := &t.ready
-	if isPrepared {
-		queue = &t.newPrepared
+	if t.queued == nil {
+		t.queued = map[pg.OID][]TID{}
 	}
+	queued := t.queued[relation]
 	for index, key := range keys {
 		tid := TID(tids[index*len(TID{}):])
 		found, changeCount := t.findSlot(key)
@@ -138,23 +115,21 @@ func (t *Tracker) RecordTIDs(relation pg.OID, keys []KeyHash, tids []byte, isPre
 			found.tid = tid
 		}
 		// The next lookup of a hot row sets the bits itself.
-		if needsBits && tid != (TID{}) && changeCount < minHotChangeCount {
-			queue.addTIDs(relation, tid)
+		if needsBits && tid != (TID{}) && changeCount < minHotChangeCount && t.queuedCount < maxQueuedCount {
+			queued = append(queued, tid)
+			t.queuedCount++
 		}
+	}
+	if len(queued) > 0 {
+		t.queued[relation] = queued
 	}
 }
 
-func (t *Tracker) takeQueued(now time.Time) map[pg.OID][]TID {
+func (t *Tracker) takeQueued() map[pg.OID][]TID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !now.Before(t.nextAdvanceTime) {
-		for relation, tids := range t.oldPrepared.tids {
-			t.ready.addTIDs(relation, tids...)
-		}
-		t.oldPrepared, t.newPrepared = t.newPrepared, tidQueue{}
-		t.nextAdvanceTime = now.Add(minVerdictDelay)
-	}
-	queued := t.ready.tids
-	t.ready = tidQueue{}
+	queued := t.queued
+	t.queued = nil
+	t.queuedCount = 0
 	return queued
 }

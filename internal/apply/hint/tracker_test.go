@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 )
 
 func TestTrackerSeparatesHotRowFromManyOthers(t *testing.T) {
@@ -31,34 +30,17 @@ func TestTrackerHintsHotRowsAndQueuesOthers(t *testing.T) {
 	const hotKey, coldKey, missingKey, collidingKey KeyHash = 1<<40 + 1, 1<<40 + 2, 1<<40 + 3, 2<<40 + 1
 	keys := []KeyHash{hotKey, coldKey, missingKey, collidingKey}
 	tracker.RecordChanges(append(slices.Repeat([]KeyHash{hotKey}, 2*minHotChangeCount), keys...))
-	tracker.RecordTIDs(7, keys, []byte{0, 0, 0, 1, 0, 1, 0, 0, 0, 2, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 4, 0, 4}, false)
+	tracker.RecordTIDs(7, keys, []byte{0, 0, 0, 1, 0, 1, 0, 0, 0, 2, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 4, 0, 4})
 	if actual, expected := tracker.AppendTIDs(nil, keys), []TID{{0, 0, 0, 1, 0, 1}, {}, {}, {}}; !slices.Equal(actual, expected) {
 		t.Errorf("hints: expected %v, actual %v", expected, actual)
 	}
-	if actual, expected := tracker.takeQueued(time.Now())[7], []TID{{0, 0, 0, 2, 0, 2}, {0, 0, 0, 4, 0, 4}}; !slices.Equal(actual, expected) {
+	if actual, expected := tracker.takeQueued()[7], []TID{{0, 0, 0, 2, 0, 2}, {0, 0, 0, 4, 0, 4}}; !slices.Equal(actual, expected) {
 		t.Errorf("queued TIDs: expected %v, actual %v", expected, actual)
 	}
 	for range maxQueuedCount + 1 {
-		tracker.RecordTIDs(7, []KeyHash{coldKey}, []byte{0, 0, 0, 2, 0, 2}, false)
+		tracker.RecordTIDs(7, []KeyHash{coldKey}, []byte{0, 0, 0, 2, 0, 2})
 	}
-	if actual := len(tracker.takeQueued(time.Now())[7]); actual != maxQueuedCount {
+	if actual := len(tracker.takeQueued()[7]); actual != maxQueuedCount {
 		t.Errorf("queued TIDs without SetBits: expected %d, actual %d", maxQueuedCount, actual)
-	}
-}
-
-func TestTrackerDelaysTIDsOfPreparedTransactions(t *testing.T) {
-	t.Parallel()
-	var tracker Tracker
-	tracker.NeedsBits.Store(true)
-	tid := TID{0, 0, 0, 2, 0, 2}
-	tracker.RecordTIDs(7, []KeyHash{1<<40 + 1}, tid[:], true)
-	startTime := time.Now()
-	for _, pass := range []struct {
-		elapsed  time.Duration
-		expected []TID
-	}{{0, nil}, {minVerdictDelay - 1, nil}, {minVerdictDelay, []TID{tid}}, {2 * minVerdictDelay, nil}} {
-		if actual := tracker.takeQueued(startTime.Add(pass.elapsed))[7]; !slices.Equal(actual, pass.expected) {
-			t.Errorf("queued TIDs after %v: expected %v, actual %v", pass.elapsed, pass.expected, actual)
-		}
 	}
 }

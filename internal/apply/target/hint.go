@@ -35,9 +35,8 @@ type tidReport struct {
 }
 
 type reportingStatement struct {
-	relation   pg.OID
-	rowCount   int
-	isPrepared bool
+	relation pg.OID
+	rowCount int
 }
 
 // hashKeys sets w.keyHashes.
@@ -60,7 +59,7 @@ func (w *Writer) shouldUseHints(t *Table, s *shape, operations []Operation) bool
 		return false
 	}
 	w.hashKeys(t, operations)
-	return w.Hints.RecordChanges(w.keyHashes) || w.Hints.NeedsBits.Load()
+	return w.Hints.RecordChanges(w.keyHashes) || w.Hints.NeedsBits.Load() && !operations[0].IsPrepared
 }
 
 // addHintInput follows the other inputs of a statement with shape.usesHints, and sets shape.reportsTIDs.
@@ -83,7 +82,7 @@ func (w *Writer) addHintInput(t *Table, s *shape, operations []Operation) {
 		w.QueueTIDReport()
 	}
 	w.report.keys = append(w.report.keys, w.keyHashes...)
-	w.report.statements = append(w.report.statements, reportingStatement{relation: s.partition.oid, rowCount: len(operations), isPrepared: operations[0].IsPrepared})
+	w.report.statements = append(w.report.statements, reportingStatement{relation: s.partition.oid, rowCount: len(operations)})
 }
 
 // QueueTIDReport queues the statement that passes the TIDs of the queued ones to w.Hints, if they have any. It can follow their commit.
@@ -100,7 +99,7 @@ func (w *Writer) QueueTIDReport() {
 			return
 		}
 		for _, statement := range report.statements {
-			w.Hints.RecordTIDs(statement.relation, report.keys[:statement.rowCount], tids, statement.isPrepared)
+			w.Hints.RecordTIDs(statement.relation, report.keys[:statement.rowCount], tids)
 			report.keys = report.keys[statement.rowCount:]
 			tids = tids[statement.rowCount*len(hint.TID{}):]
 		}
