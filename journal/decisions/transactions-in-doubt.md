@@ -18,7 +18,9 @@ The target was twice that rate, no 4 s below 75% of the mean, and 120,000 txn/s 
 
 The ratio of 2 is met in every run, and run 2 had the least interference. 10f5c061 was slower here than the 43,600 txn/s of the machine on which the target was set, and no run reached twice that figure.
 The slowest 4 s missed their target in run 3, in its first 8 s. The host is the likely cause, which was not proven. The target for 16 cores is missed. 09b6133 was not run.
-The applier's peak RSS rose from 100 to 118 MiB, and its backends' private memory fell from 284 to 248 MiB. The relay's peak RSS was 205 MiB instead of 126, which was not examined.
+The applier's peak RSS rose from 100 to 118 MiB, and its backends' private memory fell from 284 to 248 MiB. The relay's peak RSS was 205 MiB instead of 126.
+That peak is reached while the relay ingests; one that only streams the backlog has 50 to 60 MiB. In a heap profile at the peak, 103 MiB were live. 33 of them were the 16 buffers of [parallel conversion](parallel-conversion.md), which 10f5c061
+lacks, and 16 the histories of the zstd encoders, of which it has half as many. The garbage collector lets the heap double, which accounts for the 80 MiB. Both are bounded, so they were left as they are.
 
 ## Method
 
@@ -96,6 +98,8 @@ These were rejected by reading:
 - **A commit as soon as the verdict's marker is visible** would save about 100 µs. The GID and its slot are not yet free then, which later PREPAREs assume.
 
 ## What limits the rate, and 16 cores
+
+[The critical path](critical-path.md) has a later measurement, and the results of waits inside the executor and of a commit at the verdict's marker.
 
 The quiet run had 79,000 txn/s on 8 cores and 72,000 on 16, and kept only 5.2 of the 8 cores busy. The limit is the serial chain from one verdict to the next, which has two branches:
 
