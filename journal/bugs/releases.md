@@ -57,6 +57,8 @@ The [changelog](../../CHANGELOG.md) has each release's upgrade steps, changed be
 - A copy deleted rows that only the subscriber had, and erased retired attributes and the values of replaced columns. A `TRUNCATE` after a restore or an upgrade emptied a partition that the subscriber had loaded. All of these now save the rows.
 - A `resync`, a table's return to the publication and the conversion of a key could give a row the subscriber-only or retired values of another. A `resync` could delete the kept rows of removed partitions.
 - `uninstall` kept the schema `pgfanout` in a database that had a dropped subscription.
+- Between a full `resync` and the end of its copy, `check` reported that the tables must be empty.
+- Followed DDL that waited behind thousands of prepared transactions and a reader could crash the subscriber's deadlock detector.
 
 ## 0.4.0
 
