@@ -105,6 +105,20 @@ The other hypotheses were examined as follows:
 
 The first of those tests fails if a row has its commit's LSN, if a reread PREPARE lacks its origin's time, or if each stream resets the two-phase position.
 
+## A change of `origin` between a PREPARE and its verdict
+
+The stream filtered a verdict by the PREPARE's origin and the *current* option. After a change to `none`, the client stayed prepared; after a change to `any`, it received the verdict of an unknown GID.
+A real slot filters by the verdict's own origin (`DecodeTXNNeedSkip`), so it ends the transaction in the first case only if the verdict has no origin.
+
+| Option | Result |
+|---|---|
+| Always decide as a real slot does | Rejected: with a constant `none`, a manual `COMMIT PREPARED` of an excluded transaction stops a built-in subscriber forever. |
+| Record each PREPARE with an origin in the slot | Rejected: a cascaded subscription would need a durable write for each transaction. |
+| **Record the option and the start LSN of each stream that changes it** (`slot.OriginHistory`) | Chosen. The write that starts a stream includes it. |
+
+The history is exact for a client that stores its position. Any other client can hold a PREPARE above its start. For the PREPAREs between that start and the end of the WAL at the change, the relay therefore decides as a real slot does.
+`TestOrigins` had streamed one slot with both values, and expected the omission of such a verdict. It now has a slot for each value, and the same expected messages.
+
 ## Limits
 
 - After an asynchronous failover, a client that starts at `0/0` is checked only against the memory of the relay that served it. A proof would need a durable write before each message, or would have to lose every such slot.

@@ -82,7 +82,8 @@ func TestOrigins(t *testing.T) {
 	f := createFixture(t, topology.Options{})
 	f.Publisher.MustExec(t, "SELECT pg_replication_origin_create('first')")
 	f.startRelays()
-	f.createSlot("items")
+	f.createSlot("origin_any")
+	f.createSlot("origin_none")
 	otherDatabase := topology.Database{Server: f.Publisher.Server, DatabaseName: "postgres"}
 	conn := f.Publisher.ConnectForTest(t)
 	runWithOrigin := func(name, sql string) {
@@ -114,7 +115,7 @@ func TestOrigins(t *testing.T) {
 		{0, "none", "B I5 C b I7 P K"},
 		{verdictLSN, "none", "K"},
 	} {
-		requireNoError(t, client.StartStream(f.ctx, "items", test.startLSN, append(slices.Clone(twoPhaseOptions), "origin '"+test.origin+"'")...))
+		requireNoError(t, client.StartStream(f.ctx, "origin_"+test.origin, test.startLSN, append(slices.Clone(twoPhaseOptions), "origin '"+test.origin+"'")...))
 		messages := f.readAll(client)
 		if f.requireMessages(messages, test.expected); !strings.HasSuffix(string(messages[len(messages)-1].Data), "local\x00") {
 			t.Fatalf("expected the verdict of GID local, actual %q", messages[len(messages)-1].Data)

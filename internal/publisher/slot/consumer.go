@@ -34,12 +34,14 @@ type ConsumerState struct {
 	// RefusedPrepareLSNs lists the PREPAREs at which a stream has ended with an error, and which no later stream has sent.
 	// A client that has passed one has skipped it, and must not receive its verdict.
 	RefusedPrepareLSNs []pg.LSN `json:"refused_prepare_lsns,omitempty"`
+	// Origins is empty unless a stream has used two-phase commit.
+	Origins OriginHistory `json:"origins,omitempty"`
 }
 
 // IsEqual compares all fields.
 func (c ConsumerState) IsEqual(other ConsumerState) bool {
 	return c.Holder == other.Holder && c.IsTemporary == other.IsTemporary && c.IsTwoPhase == other.IsTwoPhase && c.TwoPhaseLSN == other.TwoPhaseLSN &&
-		c.Timeline == other.Timeline && slices.Equal(c.RefusedPrepareLSNs, other.RefusedPrepareLSNs)
+		c.Timeline == other.Timeline && slices.Equal(c.RefusedPrepareLSNs, other.RefusedPrepareLSNs) && slices.Equal(c.Origins, other.Origins)
 }
 
 // IsConfigured reports whether cfg has the slot's subscription or consumer.

@@ -116,13 +116,18 @@ func (s *session) streamSlot(ctx context.Context, lease *slots.Lease, start comm
 	if err := checkAnnotations(options.Log, lease.GetSlot()); err != nil {
 		return s.server.newUnavailableError(err)
 	}
-	progress, err := lease.StartStream(ctx, slots.StartRequest{LSN: start.LSN, IsTwoPhase: start.IsTwoPhase, Log: options.Log})
+	if start.OmitsOrigins && lease.GetSlot().Consumer.Origins.IsSending() { // possibly on a faster relay
+		if err := s.server.Relay.Synchronize(ctx, options.Log); err != nil {
+			return err
+		}
+	}
+	progress, err := lease.StartStream(ctx, slots.StartRequest{LSN: start.LSN, IsTwoPhase: start.IsTwoPhase, OmitsOrigins: start.OmitsOrigins, Log: options.Log})
 	if err != nil {
 		return err
 	}
 	current := lease.GetSlot()
 	options.StartLSN, options.TwoPhaseLSN, options.Timeline = progress.StartLSN, current.Consumer.TwoPhaseLSN, current.Consumer.Timeline
-	options.RefusedPrepareLSNs = current.Consumer.RefusedPrepareLSNs
+	options.RefusedPrepareLSNs, options.Origins = current.Consumer.RefusedPrepareLSNs, current.Consumer.Origins
 	s.closeUpstream()
 	s.server.Logger.Info("stream started", "consumer", s.consumer.Name, "slot", start.Slot, "lsn", options.StartLSN, "two_phase", options.TwoPhaseLSN != 0)
 	err = (&sender{session: s, slotName: current.Name, progress: progress, sentLSN: options.StartLSN}).runStream(ctx, options)

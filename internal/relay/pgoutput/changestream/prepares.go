@@ -21,8 +21,10 @@ const (
 
 // prepareTracker holds what a stream knows about the Prepare entries that it has read, until their verdicts.
 type prepareTracker struct {
-	// sent has the header of each entry as the client has received it, or nil if the client has excluded its origin.
+	// sent has the header of each entry that this stream has sent, as the client has received it.
 	sent map[pg.LSN]*entry.Header
+	// excluded has the headers of the entries that it has omitted because of their origins.
+	excluded map[pg.LSN]*entry.Header
 	// buffers has the contents of the entries that are sent at their verdicts, without Table messages.
 	buffers      map[pg.LSN][]byte
 	bufferedSize int
@@ -31,7 +33,7 @@ type prepareTracker struct {
 }
 
 func newPrepareTracker() prepareTracker {
-	return prepareTracker{sent: map[pg.LSN]*entry.Header{}, buffers: map[pg.LSN][]byte{}}
+	return prepareTracker{sent: map[pg.LSN]*entry.Header{}, excluded: map[pg.LSN]*entry.Header{}, buffers: map[pg.LSN][]byte{}}
 }
 
 func (t *prepareTracker) startBuffer() {
@@ -70,7 +72,7 @@ func (t *prepareTracker) discardBuffers() {
 func (s *stream) finishPrepare() error {
 	prepareLSN := s.header.LSN
 	if s.transaction.isOmitted() {
-		s.prepares.sent[prepareLSN] = nil
+		s.prepares.excluded[prepareLSN] = new(*s.transaction.getSentHeader())
 		return nil
 	}
 	s.prepares.sent[prepareLSN] = new(*s.transaction.getSentHeader())
@@ -86,15 +88,26 @@ func (s *stream) sendVerdict(ctx context.Context) (err error) {
 	if !s.isSentAtPrepare(prepareLSN) {
 		return s.sendDeferred(ctx)
 	}
-	prepare, isKnown := s.prepares.sent[prepareLSN]
-	if delete(s.prepares.sent, prepareLSN); !isKnown {
+	prepare, excluded := s.prepares.sent[prepareLSN], s.prepares.excluded[prepareLSN]
+	delete(s.prepares.sent, prepareLSN)
+	delete(s.prepares.excluded, prepareLSN)
+	if prepare == nil && excluded == nil {
 		prepare, err = s.findSentPrepare(ctx, prepareLSN)
+	} else if excluded != nil && s.needsVerdictWithOrigin(prepareLSN) {
+		prepare = excluded
 	}
 	if prepare == nil || err != nil {
 		return err
 	}
 	s.progress.Anchor = s.header.GetAnchor()
 	return s.encoder.AppendVerdict(s.transaction.getSentHeader(), prepare)
+}
+
+// needsVerdictWithOrigin reports whether to send the open verdict, whose PREPARE has an origin. If one stream has excluded
+// that PREPARE and an earlier one may have sent it, the verdict's own origin decides, as it does for a real slot.
+func (s *stream) needsVerdictWithOrigin(prepareLSN pg.LSN) bool {
+	period := s.Origins.FindPeriod(prepareLSN)
+	return !slices.Contains(s.RefusedPrepareLSNs, prepareLSN) && (!period.OmitsOrigins || prepareLSN < period.SentLSN && !s.transaction.isOmitted())
 }
 
 // sendDeferred sends the rows of a prepared transaction as an ordinary transaction, under the publications at its commit.
@@ -129,7 +142,7 @@ func (s *stream) findSentPrepare(ctx context.Context, prepareLSN pg.LSN) (*entry
 		}
 		return err
 	})
-	if w.header = header; err != nil || w.isOmitted() {
+	if w.header = header; err != nil || w.origin.ID != 0 && !s.needsVerdictWithOrigin(prepareLSN) {
 		return nil, err
 	}
 	return w.getSentHeader(), nil

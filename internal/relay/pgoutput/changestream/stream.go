@@ -4,7 +4,7 @@
 // or one byte above that commit's start. A transaction without a published change is omitted, unless it is sent at its PREPARE.
 //
 // A Prepare entry from TwoPhaseLSN on is sent at once, and so is its verdict, because a client may change its publications between them.
-// Only a client that has skipped the entry after an EntryError, or excludes its origin, receives neither. The rows of any
+// Only a client that has skipped the entry after an EntryError, or has excluded its origin, receives neither. The rows of any
 // other Prepare entry are sent as an ordinary transaction at its COMMIT PREPARED. A verdict whose Prepare entry precedes the
 // stream reads that entry from the log, so starting a stream costs nothing, however old the oldest prepared transaction is.
 package changestream
@@ -22,6 +22,7 @@ import (
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/pgoutput/message"
 	"pgfanout/internal/relay/toast"
 )
@@ -38,8 +39,9 @@ type Options struct {
 	StartLSN        pg.LSN
 	TwoPhaseLSN     pg.LSN        // 0 without two-phase commit
 	Timeline        pg.TimelineID // the latest that the client is known to follow
-	// RefusedPrepareLSNs is that of slot.ConsumerState.
+	// RefusedPrepareLSNs and Origins are those of slot.ConsumerState.
 	RefusedPrepareLSNs []pg.LSN
+	Origins            slot.OriginHistory
 	// SpoolDirectory holds the message of a large row while the client receives it.
 	SpoolDirectory string
 }

@@ -33,9 +33,11 @@ type Stream struct {
 
 // StartRequest describes a START_REPLICATION command.
 type StartRequest struct {
-	LSN        pg.LSN
-	IsTwoPhase bool
+	LSN          pg.LSN
+	IsTwoPhase   bool
+	OmitsOrigins bool
 	// Log ends below LSN only if the publisher's WAL did so after the command had arrived. It may end below the confirmed position.
+	// If the stream is the first that omits origins, Log has all that the earlier ones have sent.
 	Log *changelog.Log
 }
 
@@ -62,6 +64,9 @@ func (l *Lease) StartStream(ctx context.Context, request StartRequest) (*Stream,
 		state.Timeline = history.GetTimeline()
 		if state.IsTwoPhase = state.IsTwoPhase || request.IsTwoPhase; state.IsTwoPhase && state.TwoPhaseLSN == 0 {
 			state.TwoPhaseLSN = s.StartLSN
+		}
+		if state.IsTwoPhase {
+			state.Origins = state.Origins.AddStream(s.StartLSN, request.Log.GetEnd().LSN, current.RestartLSN, request.OmitsOrigins)
 		}
 		return current, nil
 	})
