@@ -86,4 +86,18 @@ From the same profile. [Transactions in doubt](transactions-in-doubt.md) has wha
 
 52,000 transactions on eight tables of three owners, with quotes, backslashes and format directives in ten types, ran through 56 kills and pauses on PostgreSQL 15 and 18. A trigger changed five settings of the text forms. No row differed,
 and a conflict in a call's second statement named its row and left no change. One variant did differ: a function that is declared in `row_local_triggers` and sets `array_nulls = off` changed the later rows of its own statement.
-Such a function is not row-local, and no function with `SET` has a proof.
+
+## Triggers that change a setting
+
+That variant was first only documented. The defect was wider: outside an executor, nothing restored the settings, so an undeclared trigger of a superuser's table changed the later rows of *every* table on its connection.
+An executor did not restore `xmloption`, `lc_monetary` or `bytea_output`, and a `BEFORE` statement trigger precedes the conversion of even a single row. Only values that are sent as text are affected.
+
+| Option | Result |
+|---|---|
+| One statement for each row of such a table | Rejected: a declared trigger would lose its batches, and a statement trigger would still precede the row. |
+| A function with `SET` clauses that converts the value | Rejected: a confined role may lack `USAGE` on the schema `pgfanout`. |
+| A filter on the row source | Rejected by reading: some sources are materialized before the first trigger, and a single row has none. |
+| **A scalar subquery around each text parameter, which restores the changed settings** | Chosen, only for a statement in which an unproven `BEFORE` trigger can precede a conversion. The planner still uses the value in an index condition. |
+
+`pgfanout.restore_text_settings` runs between statements, only after subscriber code or a bulk statement. A table without code has the same statements as before, and `leave_executor` evaluates one more `IS NOT NULL`. No speed was measured.
+`TestTriggerCannotChangeSettingsOfLaterRows` fails without the subquery, and without either call after a trigger.

@@ -65,7 +65,7 @@ func (c CodeContext) ListRestoreStatements() (statements []string) {
 		statements = append(statements, "SET search_path = pg_catalog, pg_temp")
 	}
 	if c.canQuery {
-		statements = append(statements, "SET session_replication_role = replica")
+		statements = append(statements, "SELECT pg_catalog.set_config('session_replication_role', 'replica', false), pgfanout.restore_text_settings()")
 	}
 	return statements
 }

@@ -95,7 +95,7 @@ func (b *builder) addColumnInput(column *Column) (value, parameter string) {
 	if !column.isText {
 		return b.addInput(column.baseType), ""
 	}
-	parameter = b.addInput("pg_catalog.text")
+	parameter = b.formatWithTextSettings(b.addInput("pg_catalog.text"))
 	text := parameter
 	if column.intermediateType != "" {
 		text = fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN pg_catalog.concat(%[1]s::%s) END", text, column.intermediateType)

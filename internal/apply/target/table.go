@@ -79,17 +79,18 @@ type Table struct {
 	statementMutex     sync.Mutex
 	statements         map[shape]string
 
-	timeDefaults         []defaultRow
-	triggerKinds         OperationKind
-	triggerGuards        []string // see triggerProof
-	hasOnlyProvenCode    bool     // which changes no setting
-	hasColumnTriggers    bool
-	hasBeforeRowTriggers bool
-	hasCode              bool      // its statements can call a function that depends on search_path or the role
-	refusesMerge         bool      // because of a rule or a statement trigger
-	executor             *executor // nil unless IsConfined
-	executorRole         executorRole
-	ownerRole            string // as SQL, if IsolatedKinds run as another role than the connection's
+	timeDefaults               []defaultRow
+	triggerKinds               OperationKind
+	triggerGuards              []string // see triggerProof
+	hasOnlyProvenCode          bool     // which changes no setting
+	hasColumnTriggers          bool
+	hasBeforeRowTriggers       bool
+	hasBeforeStatementTriggers bool
+	hasCode                    bool      // its statements can call a function that depends on search_path or the role
+	refusesMerge               bool      // because of a rule or a statement trigger
+	executor                   *executor // nil unless IsConfined
+	executorRole               executorRole
+	ownerRole                  string // as SQL, if IsolatedKinds run as another role than the connection's
 }
 
 // UniqueKey is a unique index on published columns.

@@ -95,6 +95,7 @@ func (t tableBuilder) addSubscriberCode(d *definition) error {
 		t.triggerKinds |= kinds
 		t.hasColumnTriggers = t.hasColumnTriggers || trigger.HasColumnList
 		t.hasBeforeRowTriggers = t.hasBeforeRowTriggers || trigger.Type&triggerForRow != 0 && trigger.Type&triggerBefore != 0
+		t.hasBeforeStatementTriggers = t.hasBeforeStatementTriggers || trigger.Type&triggerForRow == 0 && trigger.Type&triggerBefore != 0
 		t.HasDeferrableTriggers = t.HasDeferrableTriggers || trigger.IsDeferrable
 		// MERGE fires the statement triggers of all its actions.
 		t.refusesMerge = t.refusesMerge || trigger.Type&triggerForRow == 0 && kinds.IsChange()

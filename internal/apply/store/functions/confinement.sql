@@ -114,6 +114,14 @@ BEGIN
         pg_catalog.concat(pg_catalog.rtrim(pg_catalog.concat('pg_catalog, ', pg_catalog.set_config('search_path', NULL, true)), ', '), ', pg_temp'), true);
 END $$;
 
+-- Restores the settings of target/textsettings.go after the subscriber's code.
+CREATE OR REPLACE FUNCTION pgfanout.restore_text_settings() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN pg_catalog.concat(pg_catalog.set_config('array_nulls', 'on', false), pg_catalog.set_config('bytea_output', 'hex', false),
+        pg_catalog.set_config('DateStyle', 'ISO', false), pg_catalog.set_config('extra_float_digits', '3', false), pg_catalog.set_config('IntervalStyle', 'postgres', false),
+        pg_catalog.set_config('lc_monetary', 'C', false), pg_catalog.set_config('xmloption', 'content', false));
+END $$;
+
 -- The counterpart of an executor for a table whose owner has the applier's privileges.
 CREATE OR REPLACE FUNCTION pgfanout.execute_with_user_search_path(statement text, has_result boolean, OUT result bigint) LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$
@@ -149,7 +157,7 @@ BEGIN
     RAISE EXCEPTION 'release the lock on the catalog';
 EXCEPTION WHEN raise_exception THEN
     IF has_code THEN
-        PERFORM pgfanout.set_user_search_path();
+        RETURN settings || pgfanout.set_user_search_path();
     END IF;
     RETURN settings;
 END $$;
@@ -171,6 +179,9 @@ BEGIN
         || set_config('standard_conforming_strings', 'on', false) || set_config('row_security', 'off', false) || set_config('array_nulls', 'on', false)
         || set_config('IntervalStyle', 'postgres', false) || set_config('extra_float_digits', '3', false)
         || set_config('default_transaction_isolation', 'read committed', false);
+    IF settings[5] IS NOT NULL THEN -- the executor has run a trigger or a default
+        ignored := pgfanout.restore_text_settings();
+    END IF;
     IF current_setting('session_replication_role') <> settings[4] THEN
         ignored := set_config('session_replication_role', settings[4], false);
     END IF;

@@ -9,6 +9,7 @@ DECLARE
 BEGIN
     EXECUTE statement;
     RESET ROLE;
+    PERFORM pgfanout.restore_text_settings();
     IF pg_catalog.current_setting('session_replication_role') <> replication_role THEN
         PERFORM pg_catalog.set_config('session_replication_role', replication_role, false);
     END IF;
