@@ -49,6 +49,9 @@ After the change, two runs of 7 and 3.5 minutes had 60 copies (widened filters, 
 The standby was also killed 6 times, stopped 3 times, and promoted and then written 6 times. There were 19 attempts to terminate one of its sessions, 17 exclusive locks on the table, and 11 kills of appliers and relays. Every reader's snapshot and the final rows were correct.
 The measurements below precede this change.
 
+A review ran eight copies of 400,000 rows with `max_copy_connections = 4`, beside three writers with savepoints, changed keys and prepared transactions. In four, it terminated a reading session of the standby.
+The relay opened its sessions 12 times and never fell back to the primary, and the subscriber equaled the publisher after each copy.
+
 ## Measurements
 
 3 million rows of an ordinary owner, three alternating runs on a busy machine, in CPU seconds of each server's backends:

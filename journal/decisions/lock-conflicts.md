@@ -68,6 +68,9 @@ backend with SIGSEGV, and `promote` the publisher's. Neither happened after the 
 Two cases remain. A query that has queued for exactly `deadlock_timeout` behind an entry's *granted* lock can run its check during that entry's short wait for a second table; only `NOWAIT` would exclude that,
 and followed DDL has no such option. The swap of a copy and the upgrade of an earlier release's tables have fixed timeouts of 100 and 250 ms, which assume a larger `deadlock_timeout`.
 
+A review of that limit held a reader's lock for 15 s against a followed `ALTER TABLE` and a `TRUNCATE`, with `max_connections = 60`. With no or three prepared transactions, no wait was limited.
+With 100 of another application, the applier made 11 to 15 attempts, none with a deadlock check, and continued within 1.8 s of the reader's commit. Such attempts cannot cancel an autovacuum, because the applier cannot release those transactions.
+
 ## A second independent review
 
 Twelve kinds of prepared DDL were each followed by rows, DDL or a copy of other tables: live, after a restart, and in a backlog. All 108 cases passed. Another
