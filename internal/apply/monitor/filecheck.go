@@ -47,8 +47,8 @@ type FileChecker struct {
 	NextCheckTime time.Time
 	horizon       store.FileHorizon
 	WrittenLeaves target.WrittenLeaves
-	// stopLSN is the entry of the last stop, or 0. No copy starts before the subscriber has passed it, because that entry can
-	// explain a rewrite which the operator has run for it, or would have to become part of the copy.
+	// stopLSN is the entry of the last stop, or 0. No copy starts before the subscriber has passed it, and the verdict of a PREPARE,
+	// because that entry can explain a rewrite which the operator has run for it, or would have to become part of the copy.
 	stopLSN pg.LSN
 	// precedingLSN is that of the last sessionerror.PrecedingEntry, or 0. It delays the copies like stopLSN, and also cancels the pending ones.
 	precedingLSN pg.LSN
@@ -116,7 +116,7 @@ func (c *FileChecker) CheckAtRecovery(ctx context.Context, subscriberStore *stor
 	if time.Now().Before(c.NextCheckTime) {
 		return nil
 	}
-	findings, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, sequencer.GetState().Position.LSN, true)
+	findings, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, sequencer.GetState().HasPassed, true)
 	if err == nil {
 		err = subscriberStore.ResetWrittenLeaves(ctx)
 	}
@@ -164,7 +164,7 @@ func (c *FileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id sto
 		c.StatusTracker.AcceptProbe()
 		return nil
 	}
-	findings, err := c.checkTables(ctx, conn, id, c.StatusTracker.GetAppliedLSN(), false)
+	findings, err := c.checkTables(ctx, conn, id, c.StatusTracker.HasPassed, false)
 	if err != nil {
 		return err
 	}
@@ -179,12 +179,14 @@ func (c *FileChecker) checkInSession(ctx context.Context, conn *pgx.Conn, id sto
 func (c *FileChecker) RunFinalCheck(ctx context.Context, subscriberStore *store.Store) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalFileCheckTimeout)
 	defer cancel()
-	_, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, c.StatusTracker.GetAppliedLSN(), true)
+	_, err := c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID, c.StatusTracker.HasPassed, true)
 	return err
 }
 
 // checkTables calls progress.StartCheck. mustStore is as in store.ID.CheckFilesSince.
-func (c *FileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.ID, appliedLSN pg.LSN, mustStore bool) (findings fileFindings, err error) {
+func (c *FileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.ID, hasPassed func(pg.LSN) bool, mustStore bool) (findings fileFindings, err error) {
+	// An entry that commits during the check can explain its findings.
+	awaitsEntry := c.stopLSN != 0 && !hasPassed(c.stopLSN) || c.precedingLSN != 0 && !hasPassed(c.precedingLSN)
 	startTime := time.Now()
 	c.StatusTracker.StartCheck()
 	if c.MayClassifyPartitions {
@@ -207,9 +209,9 @@ func (c *FileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 	if err != nil {
 		return findings, err
 	}
-	switch awaitedLSN := max(c.stopLSN, c.precedingLSN); {
+	switch {
 	case len(findings.copiedNames) == 0:
-	case awaitedLSN != 0 && appliedLSN <= awaitedLSN:
+	case awaitsEntry:
 		findings.copiedNames, findings.isCopyDelayed = nil, true
 	case slices.Equal(findings.copiedNames, c.failedCopy.names) && time.Now().Before(c.failedCopy.retryTime):
 		findings.copiedNames = nil

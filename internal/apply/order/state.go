@@ -99,6 +99,12 @@ func (s *State) ListUnprepared() []pg.LSN {
 	return slices.AppendSeq(slices.Clone(s.PreparesToResend), maps.Keys(s.Deferred))
 }
 
+// HasPassed reports whether the entry at lsn precedes the position, and is no PREPARE that awaits its verdict.
+func (s *State) HasPassed(lsn pg.LSN) bool {
+	_, isPrepared := s.Prepared[lsn]
+	return lsn < s.Position.LSN && !isPrepared && !s.Deferred[lsn] && !slices.Contains(s.PreparesToResend, lsn)
+}
+
 // addPrepared tracks a prepared transaction, which then needs no resend.
 func (s *State) addPrepared(prepared Prepared) {
 	s.Prepared[prepared.LSN] = prepared

@@ -354,6 +354,13 @@ func (p *Tracker) GetAppliedLSN() pg.LSN {
 	return p.applied.Position.LSN
 }
 
+// HasPassed is order.State.HasPassed for the applied state.
+func (p *Tracker) HasPassed(lsn pg.LSN) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.applied.HasPassed(lsn)
+}
+
 func (p *Tracker) RemoveAdopted(prepareLSN pg.LSN) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
