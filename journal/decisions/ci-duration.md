@@ -108,6 +108,13 @@ in one of 60 reads and writes. One run each of `internal/apply`, `copier`, `leas
   With the drop delayed by 3 s, it failed without the wait, and passed with it.
 - In `TestDDLPassesQueriesWithAnotherLockOrder`, the server's `deadlock_timeout` of 1 s canceled the reader before the applier had released its locks. That is the real-time behavior under test, so the test is unchanged.
 
+One run of `testbed/compat`, `manualtest`, `cli/verify` and `cli/check` had two more:
+
+- A scenario met [a defect of automatic copies](../bugs/automatic-copy-precedes-deferred-prepare.md).
+- The scenario "schema comparison is harmless beside pending renames" exceeded its `wait --timeout 5s` for two copies. Without the delays, and with the race detector, that step took less than 2 s in five runs, so it is unchanged.
+
+`FuzzReader` had once failed with its output lost. It passed 60 runs with the race detector, and we found no cause by reading.
+
 ## One library for the scripts
 
 The 21 libraries defined 37 functions more than once. Equal definitions were merged. Where only a timeout differed, it became an argument. Where the meaning differed,
