@@ -81,7 +81,7 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - Oversized `jsonb` exponents in a table that is published during their transaction stop the subscription. They caused a copy before.
 - PostgreSQL's deadlock detector can crash behind thousands of prepared transactions. pgfanout limits its own lock waits, but a reader that is queued behind an entry's granted lock can still run its check while that entry
   waits briefly for a second table. Fixed timeouts of 100 and 250 ms assume a larger `deadlock_timeout`. While the limit applies, the fence and prepared DDL cancel no autovacuum.
-  The limit has no test in migrations, `uninstall`, `--create-tables` or the restoration of dropped objects.
+  Other applications' prepared transactions also activate the limit (by reading). The limit has no test in migrations, `uninstall`, `--create-tables` or the restoration of dropped objects.
 - In the in-doubt benchmark, the relay's peak RSS is 205 MiB, against 126 MiB at 10f5c061. [The buffers of parallel conversion and more zstd encoders](decisions/critical-path.md) cause that; both are bounded.
 - With `two_phase`, a built-in subscriber can deadlock on duplicate rows under `REPLICA IDENTITY FULL`, and `CREATE SUBSCRIPTION` ignores `origin = none` for a publisher of PostgreSQL 15. A real slot has both defects.
 - Changing a filter again during a paused copy can stop a table with subscriber-only columns (2 of 20 series), as in 0.4.0.
@@ -105,12 +105,13 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - One campaign ended early at the stop for kept rows after a rewind, and reported 40 violations. They appear to follow from the early end, which left the checker without the record of the rewinds. Its final tables were not compared.
   Four later campaigns on the idle machine (seeds 11 to 14, 168 faults, 18 rewinds, 32 refused rewinds) ran to their end without a violation.
 - In five campaigns, `resync --rewind` succeeded 71 times and refused 45 times; each refusal needs a full copy. The campaign changes schemas constantly, and an erased schema change is refused.
-- Two rounds of `testbed compat` (seeds 901 and 903) and `FuzzReader` each failed once and then passed. The output was lost.
+- A round of `testbed compat` (seed 903) and `FuzzReader` each failed once and then passed. The output was lost.
+- `testbed compat --seed 14`, which CI does not run, ended in case 75 at the stop for a table that leaves the publication while it awaits a copy. Nobody has determined whether that stop is needless.
+- Two tests have limits of real time, and exceeded them with deliberately delayed daemons: `TestDDLPassesQueriesWithAnotherLockOrder` (1 s), and the scenario of a schema comparison beside pending renames (5 s).
 - Nobody has independently checked the rewritten `testbed/scale/subscriptions.go` and `testbed/bench/catchup.go`, or the move of the Patroni fixture to `testbed/patroni`.
 - Two statements of `docs/guarantees.md` read weaker than in 0.4.0. I2 permits a deletion after the row is saved; 0.4.0 deleted those rows without saving them.
   P3 lists a narrower row filter among the causes of a repeated PREPARE; in 0.4.0 that filter caused a copy, which is such a cause too.
 - The fault campaign has no fault for the write fence, the publisher's epoch, changed files or column identities. Its `outlast-retained-wal` fault has not run since the last change of the archive's checks.
-- `make demo`, `make test` and `scripts/install-clients` have not been run without root since the clients were added.
 - The setup of `relay/wide_unpublished_tables_exceed_relay_memory` exceeds its 80 s on a machine with a load above 70.
 - A copy that `resync --table` has requested pairs the rows by the keys of its own snapshot, even if the publisher replaces the table once more after the request. `TestRandomCopies` met that once,
   because it took a report of `status` from before the request for the end of that copy. It now uses `wait`; an independent run with that timing forced failed without `wait`, and passed with it.

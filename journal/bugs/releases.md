@@ -58,6 +58,9 @@ The [changelog](../../CHANGELOG.md) has each release's upgrade steps, changed be
 - A `resync`, a table's return to the publication and the conversion of a key could give a row the subscriber-only or retired values of another. A `resync` could delete the kept rows of removed partitions.
 - `uninstall` kept the schema `pgfanout` in a database that had a dropped subscription.
 - Between a full `resync` and the end of its copy, `check` reported that the tables must be empty.
+- A subscriber's trigger that changed `array_nulls`, `DateStyle` or a similar setting could change the replicated values that followed on its connection.
+- An automatic copy could start before the verdict of the prepared transaction that had stopped the subscription, and stopped it again.
+- A sequence that was dropped while the applier advanced it logged an internal error.
 - Followed DDL that waited behind thousands of prepared transactions and a reader could crash the subscriber's deadlock detector.
 
 ## 0.4.0
