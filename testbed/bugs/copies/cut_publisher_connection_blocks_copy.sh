@@ -10,7 +10,7 @@ query_publisher "INSERT INTO t SELECT i, repeat('n', 200) FROM generate_series(1
 SUBSCRIPTION_KEYS='max_copy_rate = "6MiB"' start_replication
 query_publisher "ALTER PUBLICATION p ADD TABLE t"
 find_client_port() {
-  port=$(query_publisher "SELECT client_port FROM pg_stat_activity WHERE application_name = 'pgfanout copy' AND query LIKE '%pg_walfile_name%' LIMIT 1")
+  port=$(query_publisher "SELECT client_port FROM pg_stat_activity WHERE application_name = 'pgfanout copy' AND query LIKE '%pg_current_wal_insert_lsn%' LIMIT 1")
   [ -n "$port" ]
 }
 wait_until 20 has_result "$SUBSCRIBER_PORT" "SELECT sum(bytes_processed) > 2000000 FROM pg_stat_progress_copy" t || fail_setup "no backend runs COPY"
