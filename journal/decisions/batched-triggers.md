@@ -43,7 +43,7 @@ The shared `now()` is still the start of the transaction that makes the row visi
 
 Audit triggers on several tables of one transaction still need a statement at each change of the table, because their common order is visible. Only the declaration removes that order.
 
-A batch runs its triggers with the planner settings of the applier's own statements, which permit only nested loops. A regression script of release 0.3.0 showed the cost: a trigger's join of two tables of 3,000 rows without an index took
+A batch runs its triggers with the planner settings of the applier's own statements, which permit only nested loops. An independent regression script showed the cost: a trigger's join of two tables of 3,000 rows without an index took
 446 times as long as on a local row. A function with a statement that reads several tables therefore has no proof, and is isolated with the default settings, as in 0.4.0. Giving a batch the default settings was
 not tried, because its own `MERGE` could then scan the table.
 

@@ -64,10 +64,10 @@ The checker shares no code with the project. It is the one that checked release 
 - **Check.** A sequential model replays the commit order, including the branches that failovers have erased. Each snapshot must equal one of its states, at or after every position that was confirmed before the read.
 - **Faults.** `SIGKILL`, `SIGTERM` and `SIGSTOP` of relays, appliers, servers and single backends; dropped and reset links; truncated streams; old, empty and full relay disks; and failovers of both sides, also two in a row.
 
-The rates were 150 to 2,500 txn/s, on a few shared cores. These runs therefore say nothing about faults at 40,000 txn/s. The checker counts a takeover as failed only after 60 s, and does not assert the manual's times.
+The rates were 150 to 2,500 txn/s, on a few shared cores. These runs therefore say nothing about faults at 40,000 txn/s. The checker counts a takeover as failed only after 60 s, and it reports the times of I1 and I2 without asserting them.
 
 Fourteen kinds of violation were planted in real records, such as a lost commit, a wrong verdict, an early `wait_for_lsn` and an outdated slice. The checker reported each.
-Two first attempts at an outdated slice changed no interval in which a `wait` had succeeded, and were rightly accepted.
+It accepted two first attempts at an outdated slice, each of which falsified only one change. It detects that violation only after a `wait` has succeeded between two changes.
 
 ## Defects
 
@@ -84,24 +84,45 @@ An LSN alone cannot name a commit in two histories, so a call without the timeli
 One limit remains. While a change of `publications` pauses the stream for a copy, `repair` refuses. If a missing row of another table stops that copy, the operator must insert the row, as `status` says.
 Each refused `repair` also ends the applier's session.
 
-Four other runs failed because of the checker itself:
+Five other runs failed because of the checker itself:
 
 - It closed a copy's interval before the changed file had taken effect, and then ran `repair` into the limit above.
 - It gave a trigger's owner no privilege on the audit table.
 - Its reader of a subscriber's WAL fell behind the removal of segments.
 - It accepted a rollback for DDL only directly at that DDL. A subscriber's failover had undone the commits in between, and no commit became visible until the transactions were prepared again, as P3 requires.
+- It compared a `get_applied_lsn` from before a promotion with the commits of the next timeline, because the erased WAL had none of the modeled transactions.
 
 ## Results
 
-RESULTS
+| | While the code changed | On the last code, 77e1f2f5 |
+|---|---|---|
+| Campaigns; their total duration | 44; 108 min | 8; 23 min, two at a time on 3 cores |
+| Committed transactions; PREPAREs | 1,164,720; 301,975 | 158,884; 51,599 |
+| Snapshots | 176,127 | 27,946 |
+| Successful calls of `wait`; checked calls of `wait_for_lsn` | 7,275; 11,398 | 802; 1,480 |
+| Faults and operations, apart from truncated streams | 3,474 | 391 |
+| Failovers of the publisher; of a subscriber | 178; 81 | 22; 6 |
+| Kills, pauses and cuts of an applier that has a standby, with a check of the flow | 168 | 30 |
+| Outages of all relays beyond the retained WAL | 29 | 6 |
+| Rewinds; refused rewinds | 68; 10 | 7; 2 |
+| Widened or narrowed slices, by a filter or by `publications` | 205 | 27 |
+| Campaigns that failed | 3 by the defects above, 5 by the checker's own | **0** |
+
+The last code did not repeat the campaigns with full disks, rewritten catalogs, the slot limit, the upgrade from 0.4.0, asynchronous failovers of subscribers, or 2,500 txn/s.
+
+Three times exceeded the manual's figures, without a wrong row:
+
+- After 10 of the 198 faults of an applier, a new row took 9 to 27 s, apart from the defect. In the longest case the standby took over after about 6 s, and then applied DDL behind prepared transactions on overloaded cores. The others were not examined.
+- After both relays had restarted, `status` showed `streaming` with an earlier `applied_lsn` for 13 s. The applier was applying what it had already received, and opened its next stream only afterwards.
+- A backend waited up to 2 s for a relay's write of `pgfanout.slots`, in the campaigns with failovers to a synchronous standby. The clients never use that table.
 
 ## The regression scripts of earlier releases
 
-Of 426 independent scripts for the bugs of releases 0.2.0 and 0.3.0, 417 passed unchanged.
+Of 426 independent scripts for the bugs of releases 0.2.0 and 0.3.0, 417 passed unchanged. They ran near the start of this check, and not on the last code.
 
 | Script | Classification |
 |---|---|
-| `trigger_inherits_planner_settings` | The regression above |
+| `trigger_inherits_planner_settings` | The regression above. It passes on the last code. |
 | `stop_cause_hidden_with_one_relay_down`, `resync_lets_copy_delete_local_rows`, `repair_uses_other_publications` | Each expects a stop at changed `publications`, which are now followed. The project's version of the first names a missing publication instead. The second passes without that expectation, with and without a `resync`. `repair` refused during each pending change in the campaigns. |
 | `key_conversion_moves_retired_values` | The values now move to the saved rows. |
 | `unlogged_partition_is_omitted` | `wait` now exits with 7, which the script's setup does not expect. It passes once it accepts that. |
@@ -124,6 +145,8 @@ Of 426 independent scripts for the bugs of releases 0.2.0 and 0.3.0, 417 passed 
 | `testbed/bench/catchup.go`, `testbed/patroni` | The timed interval and the assertions are unchanged. |
 | Waits in `TestTransactionThatSurvivesAFailoverCommitsUnreplaced` and the upgrade beside a downstream slot | Each adds only a precondition. |
 | The consumers' history serializes the writers of equal rows | Accepted: a real slot has the same deadlock. |
+| `TestOrigins` uses one slot for each value of `origin` | As strict. A new test covers a change of that option. |
+| A script finds the connection of a range by another query text | As strict, by reading. |
 | Tests of batched triggers declare their functions | As strict. New cases require the isolation without the declaration. |
 
 The invariant I2 now permits a deletion after the row is saved. That is less than the requirement, which permits one only on an operator's command. No row is lost, but an application no longer finds it in its table.
