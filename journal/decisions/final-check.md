@@ -114,7 +114,7 @@ Three times exceeded the manual's figures, without a wrong row:
 
 - After 10 of the 198 faults of an applier, a new row took 9 to 27 s, apart from the defect. In the longest case the standby took over after about 6 s, and then applied DDL behind prepared transactions on overloaded cores. The others were not examined.
 - After both relays had restarted, `status` showed `streaming` with an earlier `applied_lsn` for 13 s. The applier was applying what it had already received, and opened its next stream only afterwards.
-- A backend waited up to 2 s for a relay's write of `pgfanout.slots`, in the campaigns with failovers to a synchronous standby. The clients never use that table.
+- A backend waited up to 2 s for a relay's write of `pgfanout.slots` or `pgfanout.relays`. The clients never write those tables.
 
 ## The regression scripts of earlier releases
 
