@@ -31,7 +31,6 @@ All figures are medians of three alternating runs on 8 cores, in the production 
   exchanged unique values, and chained PREPAREs on hot rows. [The remaining gaps](decisions/row-path-gaps.md) has the profiles, also of exclusion constraints, the start of a session and cold data. No independent test has covered the proofs of triggers.
 - The figures of large transactions, bulk loads and the row path come from runs in which four scenarios shared the machine, on separate cores.
 - The relay still polls the standbys every 2 ms. Bursts showed no gain on a busy machine, and were reverted.
-- `default.pgo` predates parallel conversion and executor calls.
 
 ## Unfinished capabilities
 
@@ -85,6 +84,9 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - In the in-doubt benchmark, the relay's peak RSS is 205 MiB, against 126 MiB at 10f5c061. [The buffers of parallel conversion and more zstd encoders](decisions/critical-path.md) cause that; both are bounded.
 - With `two_phase`, a built-in subscriber can deadlock on duplicate rows under `REPLICA IDENTITY FULL`, and `CREATE SUBSCRIPTION` ignores `origin = none` for a publisher of PostgreSQL 15. A real slot has both defects.
 - Changing a filter again during a paused copy can stop a table with subscriber-only columns (2 of 20 series), as in 0.4.0.
+- `repair` refuses while a change of `publications` has paused the stream for a copy, even if a missing row stops that copy.
+- A copy of 60,000 columns takes 292 to 301 MiB, against 260 to 264 MiB in 0.4.0.
+- `status` once showed an outdated `applied_lsn` for 13 s after both relays had restarted. After 10 of 198 faults of an applier, the flow took 9 to 27 s to resume, on overloaded cores.
 - A swap's constraint errors name the staging table or its index.
 
 ## Tests
@@ -93,26 +95,21 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - Three scenarios of prepared DDL write the catalogs directly, because current minor releases block that DDL.
 - Not tested: a false `repeated_error` at slow entries; the `xmin` in `columnDefaultSQL` on 18.7; a rewrite that is prepared before the upgrade; the remedy of the stop at an earlier release's rewrite.
 - No mutation of the applier's time offsets made the case `check` of `TestTimeDefaultEqualsNowInTriggersAndChecks` fail.
-- The fixes that the independent tests produced have not been tested independently in turn.
-- The history checker has not been run independently against the promises since these changes.
+- Of the fixes that the independent tests produced, only the limit of lock waits and the snapshots on a standby have been tested independently in turn.
+- [The final check](decisions/final-check.md) ran at 150 to 2,500 txn/s. Its histories have no consumers, `upgrade-publisher`, write fence or `up`.
+- `truncate_breaks_snapshot` is listed as fixed, but only its expectation changed: it compares with the publisher's behavior.
 - No independent test has covered the name guards, the reuse of TOAST OIDs, a panic of one applier in `up`, the router's eviction of chunks, or the pgoutput server across an asynchronous failover.
   Most independent tests ran for 20 to 25 minutes instead of 30.
-- Changed expectations that nobody has checked:
-  - In the archive tests, segments that are filled instead of switched, and `trusted_archive_lsn`.
-  - In the fault campaign, the check of triggers no longer counts copies, and two more stops are accepted after a rewind with `removed_partitions = "keep"`.
-  - `TestCopyRebuildsOnlyReproducibleIndexes` expects four more rebuilt indexes, and `TestComparisonIsRepeated` locks another table.
-  - The comparison with real slots accepts three more documented differences, and two scripts for the lag alert use another filter.
 - One campaign ended early at the stop for kept rows after a rewind, and reported 40 violations. They appear to follow from the early end, which left the checker without the record of the rewinds. Its final tables were not compared.
   Four later campaigns on the idle machine (seeds 11 to 14, 168 faults, 18 rewinds, 32 refused rewinds) ran to their end without a violation.
 - In five campaigns, `resync --rewind` succeeded 71 times and refused 45 times; each refusal needs a full copy. The campaign changes schemas constantly, and an erased schema change is refused.
 - A round of `testbed compat` (seed 903) and `FuzzReader` each failed once and then passed. The output was lost.
 - `testbed compat --seed 14`, which CI does not run, ended in case 75 at the stop for a table that leaves the publication while it awaits a copy. Nobody has determined whether that stop is needless.
 - Two tests have limits of real time, and exceeded them with deliberately delayed daemons: `TestDDLPassesQueriesWithAnotherLockOrder` (1 s), and the scenario of a schema comparison beside pending renames (5 s).
-- Nobody has independently checked the rewritten `testbed/scale/subscriptions.go` and `testbed/bench/catchup.go`, or the move of the Patroni fixture to `testbed/patroni`.
 - Two statements of `docs/guarantees.md` read weaker than in 0.4.0. I2 permits a deletion after the row is saved; 0.4.0 deleted those rows without saving them.
   P3 lists a narrower row filter among the causes of a repeated PREPARE; in 0.4.0 that filter caused a copy, which is such a cause too.
 - The fault campaign has no fault for the write fence, the publisher's epoch, changed files or column identities. Its `outlast-retained-wal` fault has not run since the last change of the archive's checks.
 - The setup of `relay/wide_unpublished_tables_exceed_relay_memory` exceeds its 80 s on a machine with a load above 70.
 - A copy that `resync --table` has requested pairs the rows by the keys of its own snapshot, even if the publisher replaces the table once more after the request. `TestRandomCopies` met that once,
   because it took a report of `status` from before the request for the end of that copy. It now uses `wait`; an independent run with that timing forced failed without `wait`, and passed with it.
-- The independent scripts that drop the schema `pgfanout` by hand must now drop `pgfanout_executors` too. They have not been run since.
+- Of the 426 independent scripts for the bugs of 0.2.0 and 0.3.0, 418 pass. Six expect behavior that was changed on purpose, and two show known issues. They ran before the last fixes.
