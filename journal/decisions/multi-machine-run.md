@@ -273,7 +273,7 @@ The question: do 14 subscribers on separate machines follow 40,000 txn/s with 5,
 How fast do they drain a backlog, where does that time go, and does the history checker find a violation when machines fail at that rate?
 One machine cannot answer that: the subscribers would compete for its cores and its disk, and it has neither a power loss nor a network delay.
 
-[Where the time goes](../where-the-time-goes.md) has the backlog's table.
+[Where the time goes](../where-the-time-goes.md) has the results of the backlogs.
 
 ### Method
 
@@ -286,9 +286,9 @@ One machine cannot answer that: the subscribers would compete for its cores and 
 | 1 | 4 | The standby applier of the first copy of analytics |
 | 12 | 4 | A warehouse and its applier |
 
-With 5,000 open and 5,000 prepared transactions, the publisher commits 5,000 to 17,000 a second, and its backends wait mostly for `ProcArrayLock`. Neither `REPEATABLE READ`, which takes fewer snapshots, nor 6 or 32 connections instead of 12
-changed that by more than a fifth. The WAL was therefore recorded, with `synchronous_commit = off`, without autovacuum and without a standby. The subscribers prepared 5,000 transactions first, and the load replaced one of them after every
-1,200 commits, so that each stays in doubt for 150 s at the peak. A program of 200 lines did that with the packages `load` and `pace`, and sampled each machine. It was not kept.
+With 5,000 open and 5,000 prepared transactions, the publisher committed 7,800 a second in the first run and 20,200 in the second, and in the first its backends waited mostly for `ProcArrayLock`. Neither `REPEATABLE READ`, which takes fewer snapshots, nor 6 or 32 connections instead of 12
+changed that by more than a fifth, at 58% steal. The WAL was therefore recorded, with `synchronous_commit = off`, without autovacuum and without a standby. The subscribers prepared 5,000 transactions first, and the load replaced one of them after every
+1,200 commits, so that each stays in doubt for 150 s at the peak. A temporary program did that with the packages `load` and `pace`, and sampled each machine. It was not kept.
 
 **The history checker can check a recording.** `testbed faults record --features '' --rate 60 --catch-up-timeout 40m` commits its transactions during the recording, and its readers continue through the release.
 Its times then cannot show a PREPARE that arrives late, because each verdict precedes the release. Its readers and its scan of the WAL take up to a core on each subscriber.
@@ -328,3 +328,43 @@ because nothing restarted after a power loss until the end. The partition of the
 | Power loss of analytics | Its recovery took 23 s. 7 s of that were the checkpoint that wrote the state files of 1,752 prepared transactions |
 
 One comparison of the GIDs differed on billing, by 5, because it ran while the verdicts were being delivered. The other two preceded the verdicts, and were equal.
+
+### Second run, 77e1f2f5
+
+The run started 26 machines, measured their steal for 30 s, and kept 20, so these machines are better than average. The selection held only in part: two warehouses later had 42%.
+3bcfba67 made the first copies and one further release of the backlog. The checker offered 120 transactions a second, and was paused during that release. The recording has 7.1 million commits, 0.4% of them the checker's.
+
+**One analytics server follows the peak, but only five warehouses meet the lag targets.**
+
+| Subscriber at 40,000 txn/s, for 177 s | Steal | p50, ms | p99 | p99.9 |
+|---|---|---|---|---|
+| Warehouses 2, 4, 6, 8 and 12 | 1% to 11% | 7 to 10 | 36 to 49 | 121 to 146 |
+| Warehouses 7; 9; 11; 3 | 16%; 6%; 36%; 17% | 10; 7; 24; 10 | 64; 80; 167; 291 | 137; 196; 281; 440 |
+| Warehouses 10; 5 | 42% | 24; 35 | 1,954; 4,246 | 2,211; 4,612 |
+| Warehouse 1, the largest | 15% | 20 | 966 | 1,153 |
+| Billing | 7% | 530 | 5,576 | 5,747 |
+| Analytics, second copy | 1% | 28 | 997 | 1,182 |
+| ... without the 13 s around its failed batch | | 27 | 130 | 275 |
+| Analytics, first copy | 17% | 1,133 | 19,454 | 19,504 |
+
+The relays and the proxy had 7% to 8% steal. Two causes of the tail are not the hosts':
+
+- Billing fell behind by 2.4, 5.8 and 4.9 s during its three autovacuums, in which PREPAREs waited for `ProcArrayLock`.
+- One batch failed with a duplicate key in the checker's table `account`, at the same LSN on billing and both analytics servers. Its replay succeeded, but the lag reached 1.2 s.
+  The samples show the queries of a new session and new connections in that time. How much of it is due to the 5,000 prepared transactions was not measured.
+
+Each fault ended before the next began. The checker found **no violation** in 2,640,718 snapshots, 257,302 commits and 34,848 verdicts. After each of the four releases, billing and analytics had the publisher's 5,000 GIDs,
+and all 15 subscribers equalled their slices. Analytics had 11% steal, the relays 7% and 1%, and the warehouses 2% to 32%.
+
+| Fault | Result |
+|---|---|
+| Power loss of the relay that served the appliers, for 5 s | The warehouses' highest lag was 0.33 to 0.47 s, billing's 0.38 s, and that of the second analytics server 0.54 s |
+| The other relay is partitioned for 8 s | 0.35 to 0.40 s on eleven warehouses, and 1.0 s on the one with 32% steal. Billing and analytics were already behind |
+| The active applier of analytics is killed | The standby took over after 1.0 s, and commits paused for 1.8 s. It then applied 38,000 txn/s across the network |
+| That applier's machine is partitioned for 12 s | The other took over after 5.3 s, and commits paused for 6.2 s |
+| Power loss of the largest warehouse, for 2 s | Commits paused for 11.4 s, of which PostgreSQL's recovery took 8.7. The lag was gone 60 s after the fault |
+| Power loss of analytics, for 2 s | Commits paused for 32.5 s, of which the recovery took 27.6. Its last 5.4 s wrote the state files of 3,178 prepared transactions |
+| The publisher crashes, and is ready after 3.1 s | The warehouses' commits paused for 3.4 s |
+
+Beside the checker and on the loop device, billing and analytics do not follow the peak: those without a fault of their own ended 23 s and 17 s behind.
+The first analytics server was already 12 s behind at the first fault, and ended 106 s behind. Its faults therefore met it at its highest rate, not while it was current.
