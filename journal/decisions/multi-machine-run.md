@@ -363,7 +363,7 @@ and all 15 subscribers equalled their slices. Analytics had 11% steal, the relay
 | The active applier of analytics is killed | The standby took over after 1.0 s, and commits paused for 1.8 s. It then applied 38,000 txn/s across the network |
 | That applier's machine is partitioned for 12 s | The other took over after 5.3 s, and commits paused for 6.2 s |
 | Power loss of the largest warehouse, for 2 s | Commits paused for 11.4 s, of which PostgreSQL's recovery took 8.7. The lag was gone 60 s after the fault |
-| Power loss of analytics, for 2 s | Commits paused for 32.5 s, of which the recovery took 27.6. Its last 5.4 s wrote the state files of 3,178 prepared transactions |
+| Power loss of analytics, for 2 s | Commits paused for 32.5 s, of which the recovery took 27.6. Its last 5.4 s were the checkpoint that also wrote the state files of 3,178 prepared transactions |
 | The publisher crashes, and is ready after 3.1 s | The warehouses' commits paused for 3.4 s |
 
 Beside the checker and on the loop device, billing and analytics do not follow the peak: those without a fault of their own ended 23 s and 17 s behind.
