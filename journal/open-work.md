@@ -18,17 +18,20 @@
 
 All figures are medians of three alternating runs on 8 cores, in the production setup, unless noted.
 
+- **On separate virtual machines of 8 cores, analytics and billing have little or no headroom at the whole peak** (single runs; see [where the time goes](where-the-time-goes.md)). Only five warehouses meet a p99 lag of 50 ms.
+  Analytics has 1.0 s while its host withholds 1% of the CPU time, and 19 s at 17%; billing has 5.6 s at 7%. Both drain a backlog at 39,000 to 58,000 txn/s instead of 120,000, in 3 to 4 times the hardware's limit.
+  One failed batch stalls such a subscriber for 1.2 s. The live publisher reached only 20,200 txn/s, so the peak ran from recorded WAL, without a publisher's standby. Its power loss dropped no unsynced writes.
 - **With 5,000 transactions in doubt, 16 cores reach about 81,000 txn/s**, against a target of 120,000. By [the trace of the critical path](decisions/critical-path.md), the verdicts alone permit 110,000 to 116,000.
   None of twelve designs gained on both 8 and 16 cores. The combination of those that gain on 16 is unmeasured, and long waits for `WALWriteLock` in some 16-core runs are unexplained.
   While only prepared transactions have written an empty table, each still spends 1 to 2 ms in `record_written_leaves`.
-- Autovacuum slows billing from 72,000 to 41,000 txn/s on separate machines. The reverted 6cfdf941 may help, and was not measured there.
+- Autovacuum slows billing from 66,000 to 39,000 txn/s on separate machines, so that it falls 2 to 6 s behind the peak each minute. The reverted 6cfdf941 may help, and was not measured there.
 - The suite `sample` reaches 2.7x of built-in replication on tmpfs, against a target of 4x. `chat` is 17% slower than at 10f5c061; the other suites have not been compared since the [executor's parameters](decisions/executor-calls.md#parameters) changed.
 - The lag at light load is 0.7 ms above that of built-in replication, against a target of 0.3 ms.
 - The relay reads `COPY` at 1.7 times the publisher's rate, against a target of 2. That is two thirds of its [CPU roofline](decisions/parallel-conversion.md#runs-of-rows-and-a-faster-codec).
 - Small commits wait 7.5 s behind an `UPDATE` of 2 GB, against a target of 2 s. Of [the statements that were tried](decisions/large-transactions.md#an-update), only one for a constant value comes near, and it is not built.
   A large transaction with DDL, a trigger or many small subtransactions has no preview, and a publisher's `COPY` has not been measured as the large transaction.
-- In single runs on a busy machine, these are below 1x: a [trigger](decisions/batched-triggers.md) without a proof (0.15x), one that needs a statement for each change (0.6x), `summary_table` (0.85x), `tables_2500` (0.6x),
-  exchanged unique values, and chained PREPAREs on hot rows. [The remaining gaps](decisions/row-path-gaps.md) has the profiles, also of exclusion constraints, the start of a session and cold data. No independent test has covered the proofs of triggers.
+- In single runs on a busy machine, these are below 1x: a [trigger](decisions/batched-triggers.md) without a proof (0.15x), which includes every undeclared trigger that reads `now()` or has a join, one that needs a statement for each change (0.6x), `summary_table` (0.85x), `tables_2500` (0.6x),
+  exchanged unique values, and chained PREPAREs on hot rows. [The remaining gaps](decisions/row-path-gaps.md) has the profiles, also of exclusion constraints, the start of a session and cold data.
 - The figures of large transactions, bulk loads and the row path come from runs in which four scenarios shared the machine, on separate cores.
 - The relay still polls the standbys every 2 ms. Bursts showed no gain on a busy machine, and were reverted.
 
