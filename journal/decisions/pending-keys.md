@@ -91,7 +91,10 @@ At 100,000 rows the pause was already 2.0 s, and at 8 million 2.0 s (single runs
 | For an added table, each pass tested again that the table is empty, by a scan of the uncommitted rows. | 0.16 s for each pass at 4 million rows (busy) | The test is omitted during a preinstallation. |
 
 The run on the idle machine preceded the second and third change. It was a single run of three scenarios side by side on one disk, without a baseline, and its longest lags were 3.46 s (added table, copied in 250 s),
-4.31 s (`resync --table`, 107 s), 3.25 s (widened filter, 319 s) and 3.09 s (added region with moved and reinserted rows, 240 s). To measure the present code, run `bin/testbed bench 'pause-*' --scale 10 --skip-built-in`.
+4.31 s (`resync --table`, 107 s), 3.25 s (widened filter, 319 s) and 3.09 s (added region with moved and reinserted rows, 240 s).
+
+With all changes, and one scenario at a time on the disk, single runs on 8 cores gave 2.05 s (added table), 2.12 s (`resync --table`) and 1.32 s (widened filter). So the first two still miss the target.
+At 600,000 rows on a busy machine, about half of the pause was the new session and the 200 resent PREPAREs on cold connections.
 
 The session after the Copy entry remains. Continuing there too would need the resent PREPAREs, the table cache and the copy's tasks to be reset in place.
 

@@ -17,7 +17,22 @@ One run each, on 8 cores.
 | `services`, unseen by any fix | 4563573 | 2.14x | `subscriber_audit` 0.73x, `stock_two_phase_20` 1.06x |
 
 The worst of each were then worked on ([statements](statement-cliffs.md), [scheduler](applier-scheduler.md)), so no suite is unseen any
-more. At 15a93c5 the means are 2.62x, 2.46x and 2.44x, against a target of 2.5x; [the manual](../../docs/performance.md) has each workload.
+more. At 15a93c5 the means are 2.62x, 2.46x and 2.44x, against a target of 2.5x. Those figures are from a superuser's tables on a disk.
+
+## Release 0.5.0 against 10f5c061
+
+The production setup on 8 cores and tmpfs, at 3bcfba67. Each mean is of the medians of three alternating runs, and [the manual](../../docs/performance.md#workloads) has each workload.
+
+| Suite | 10f5c061, times built-in | 0.5.0 | Ratio | Slower than 10f5c061 by more than 15% |
+|---|---|---|---|---|
+| `sample` | 2.69 | 2.81 | 1.05 | |
+| `untuned` | 1.57 | 1.94 | 1.24 | `hot_rows_two_phase_10` 0.60, `wide_300_two_phase_10` 0.71, `tpcc_two_phase_10` 0.80, `tables_2500` 0.81, `deferrable_unique` 0.84 |
+| `applications` | 1.76 | 1.87 | 1.06 | `upsert_rollups` 0.70, `ledger_two_phase_33` 0.71, `three_unique_indexes` 0.84 |
+| `services` | 1.61 | 2.25 | 1.40 | `stock_two_phase_20` 0.79 |
+| `indexes` | 2.33 | 2.64 | 1.13 | `exchanged_values` 0.77 |
+
+No mean has fallen. Without `subscriber_audit` and `leaf_partitions`, or without `hashed_root`, those of `services` and `indexes` would have, by a few percent. The known cost is that of the [executor](executor-calls.md#between-two-commits).
+On a busy machine, `hot_rows_two_phase_10` was also about a quarter slower with a superuser's tables. Its PREPAREs now sleep on workers of their own, which may cost more than it saves where a flush is free. That was not tested.
 
 ## What is missed
 
