@@ -25,13 +25,17 @@ All figures are medians of three alternating runs on 8 cores, in the production 
   None of twelve designs gained on both 8 and 16 cores. The combination of those that gain on 16 is unmeasured, and long waits for `WALWriteLock` in some 16-core runs are unexplained.
   While only prepared transactions have written an empty table, each still spends 1 to 2 ms in `record_written_leaves`.
 - Autovacuum slows billing from 66,000 to 39,000 txn/s on separate machines, so that it falls 2 to 6 s behind the peak each minute. The reverted 6cfdf941 may help, and was not measured there.
-- The suite `sample` reaches 2.7x of built-in replication on tmpfs, against a target of 4x. `chat` is 17% slower than at 10f5c061; the other suites have not been compared since the [executor's parameters](decisions/executor-calls.md#parameters) changed.
-- The lag at light load is 0.7 ms above that of built-in replication, against a target of 0.3 ms.
+- On 8 cores, one of three runs had 71% of its mean in its slowest 4 s, against a target of 75%. Other benchmarks used other cores of that machine meanwhile.
+- The suite `sample` reaches 2.8x of built-in replication on tmpfs, against a target of 4x, and freight with 1% two-phase transactions 3.5x, against 6x.
+- **Some workloads are slower than in 0.4.0:** chained PREPAREs (0.60x to 0.84x), `upsert_rollups` (0.70x), `exchanged_values` (0.77x), `tables_2500` (0.81x) and `chat` (0.94x).
+  No suite's geometric mean has fallen, but those of `services` and `indexes` rose only through three workloads.
+- The lag at light load is 0.6 ms above that of built-in replication, against a target of 0.3 ms.
 - The relay reads `COPY` at 1.7 times the publisher's rate, against a target of 2. That is two thirds of its [CPU roofline](decisions/parallel-conversion.md#runs-of-rows-and-a-faster-codec).
 - Small commits wait 7.5 s behind an `UPDATE` of 2 GB, against a target of 2 s. Of [the statements that were tried](decisions/large-transactions.md#an-update), only one for a constant value comes near, and it is not built.
   A large transaction with DDL, a trigger or many small subtransactions has no preview, and a publisher's `COPY` has not been measured as the large transaction.
-- In single runs on a busy machine, these are below 1x: a [trigger](decisions/batched-triggers.md) without a proof (0.15x), which includes every undeclared trigger that reads `now()` or has a join, one that needs a statement for each change (0.6x), `summary_table` (0.85x), `tables_2500` (0.6x),
-  exchanged unique values, and chained PREPAREs on hot rows. [The remaining gaps](decisions/row-path-gaps.md) has the profiles, also of exclusion constraints, the start of a session and cold data.
+- These are below built-in replication: an undeclared [trigger](decisions/batched-triggers.md) that reads `now()` (0.12x to 0.29x), `audit_with_xid` (0.22x), `replicated_lookup` (0.59x), five two-phase workloads (0.33x to 0.55x),
+  `tables_2500` (0.50x), `exchanged_values` (0.64x), and freight with 30% two-phase transactions (0.98x). [The remaining gaps](decisions/row-path-gaps.md) has the profiles, also of exclusion constraints, the start of a session and cold data.
+- A first copy of 2,500 small tables takes about 90 s on a busy machine. The figures for fan-out, slow flushes and the publisher's CPU time are still those of 0.3.0.
 - The figures of large transactions, bulk loads and the row path come from runs in which four scenarios shared the machine, on separate cores.
 - The relay still polls the standbys every 2 ms. Bursts showed no gain on a busy machine, and were reverted.
 
@@ -39,7 +43,7 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 
 | Subject | Done | Open |
 |---|---|---|
-| Copies | [Pending keys](decisions/pending-keys.md) for added tables, widened filters and `resync --table`, also with keys that are inserted again; [narrower filters and rows that move](decisions/changed-filters.md); `repair --key` and `--conflict` | **The pause of 2 s at 20 million rows is not shown:** the last run had 3.1 to 4.3 s, and the two changes that followed [its profile](decisions/pending-keys.md#the-profile-of-that-pause) are not measured at that size. A narrower filter pauses for its `DELETE`, about 20 s at that size. A unique index without the filter's columns can still roll back the early insertion. Behind 10 million pending rows, `repair --key` takes about 7 s instead of 2 s. |
+| Copies | [Pending keys](decisions/pending-keys.md) for added tables, widened filters and `resync --table`, also with keys that are inserted again; [narrower filters and rows that move](decisions/changed-filters.md); `repair --key` and `--conflict` | **The pause at 20 million rows narrowly misses 2 s:** 2.05 s for an added table and 2.12 s for `resync --table`, but 1.32 s for a widened filter, in single runs. A narrower filter pauses for its `DELETE`, about 20 s at that size. A unique index without the filter's columns can still roll back the early insertion. Behind 10 million pending rows, `repair --key` takes about 7 s instead of 2 s. |
 | First copy | [Swaps](decisions/first-copy-in-production.md) beside a standby, and with foreign keys, triggers, policies, views and partitions; [`copy_dsn`](decisions/copies-from-a-standby.md) | **One table with a sequential key reaches 3.9 times built-in instead of 5, and a copy below about 600,000 rows is slower than built-in.** A table that is published through its root, a materialized view, an owner's function or more than 200 tables still send all tables through one backend. So do [common definitions](../docs/configuration.md#swapped-tables), such as `IN` on a `varchar` column in a view. The cost of a snapshot for each connection to a standby is unmeasured. A copy that has lost its standby does not return to it. |
 | Rewind and changed publications | [`resync --rewind`](decisions/rewind.md), [a change of `publications`](decisions/publication-switch.md) | A rewind refuses after an erased schema change in the slice, and if every relay with the subscriber's last transaction was killed before it synced. Neither feature has a benchmark, or has run beside `upgrade-publisher`. Each file lists its limits. |
 | Failures | Standby appliers, asynchronous standbys, `restore_command`, `wait_for_lsn`, rolling upgrades, [`upgrade-publisher`](decisions/publisher-upgrade.md#what-remains), the topology with Patroni | `upgrade-publisher` has not run under Patroni. No test reaches its limit of 256 MiB of withheld WAL. The Patroni tests are not part of CI. The alerts for standby appliers, standbys and unfinished upgrades have not been seen to fire. |
