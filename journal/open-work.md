@@ -27,7 +27,7 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - Autovacuum slows billing from 66,000 to 39,000 txn/s on separate machines, so that it falls 2 to 6 s behind the peak each minute. The reverted 6cfdf941 may help, and was not measured there.
 - On 8 cores, one of three runs had 71% of its mean in its slowest 4 s, against a target of 75%. Other benchmarks used other cores of that machine meanwhile.
 - The suite `sample` reaches 2.8x of built-in replication on tmpfs, against a target of 4x, and freight with 1% two-phase transactions 3.5x, against 6x.
-- **Some workloads are slower than in 0.4.0:** chained PREPAREs (0.60x to 0.84x), `upsert_rollups` (0.70x), `exchanged_values` (0.77x), `tables_2500` (0.81x) and `chat` (0.94x).
+- **Some workloads are slower than in 0.4.0:** chained PREPAREs (0.60x to 0.84x), `upsert_rollups` (0.70x), `exchanged_values` (0.77x), `tables_2500` (0.81x), and nine others by 11% to 16%.
   No suite's geometric mean has fallen, but those of `services` and `indexes` rose only through three workloads.
 - The lag at light load is 0.6 ms above that of built-in replication, against a target of 0.3 ms.
 - The relay reads `COPY` at 1.7 times the publisher's rate, against a target of 2. That is two thirds of its [CPU roofline](decisions/parallel-conversion.md#runs-of-rows-and-a-faster-codec).
@@ -98,7 +98,8 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 
 ## Tests
 
-- `.ci/run` takes 13.7 of its 15 minutes with a warm Go cache; `testbed/compat` is the longest package. It has not yet had five consecutive passes, nor a run with an empty Go cache and no installed packages.
+- `.ci/run` took 815 and 851 s with a warm Go cache, and earlier code took 964 s on another machine, so the 15 minutes leave no reserve. The Go tests are limited by CPU time, and the scripts' cores idle for the last two to four minutes.
+  No run has had an empty Go cache and no installed packages.
 - Three scenarios of prepared DDL write the catalogs directly, because current minor releases block that DDL.
 - Not tested: a false `repeated_error` at slow entries; the `xmin` in `columnDefaultSQL` on 18.7; a rewrite that is prepared before the upgrade; the remedy of the stop at an earlier release's rewrite.
 - No mutation of the applier's time offsets made the case `check` of `TestTimeDefaultEqualsNowInTriggersAndChecks` fail.
