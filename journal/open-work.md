@@ -94,12 +94,14 @@ All figures are medians of three alternating runs on 8 cores, in the production 
 - `repair` refuses while a change of `publications` has paused the stream for a copy, even if a missing row stops that copy.
 - A copy of 60,000 columns takes 292 to 301 MiB, against 260 to 264 MiB in 0.4.0.
 - `status` once showed an outdated `applied_lsn` for 13 s after both relays had restarted. After 10 of 198 faults of an applier, the flow took 9 to 27 s to resume, on overloaded cores.
+- For about a second after the relays first get a `pgoutput_address`, one relay can create a slot that the other refuses, with the cause, until the client has advanced that slot.
 - A swap's constraint errors name the staging table or its index.
 
 ## Tests
 
 - `.ci/run` took 815 and 851 s with a warm Go cache, and earlier code took 964 s on another machine, so the 15 minutes leave no reserve. The Go tests are limited by CPU time, and the scripts' cores idle for the last two to four minutes.
   No run has had an empty Go cache and no installed packages.
+  It has not had five consecutive passes: after three, `TestSecondBootstrapSkipsNoWrite` met [a race of its own](decisions/ci-duration.md#a-slot-of-the-other-relay). Further rare races are likely.
 - Three scenarios of prepared DDL write the catalogs directly, because current minor releases block that DDL.
 - Not tested: a false `repeated_error` at slow entries; the `xmin` in `columnDefaultSQL` on 18.7; a rewrite that is prepared before the upgrade; the remedy of the stop at an earlier release's rewrite.
 - No mutation of the applier's time offsets made the case `check` of `TestTimeDefaultEqualsNowInTriggersAndChecks` fail.

@@ -120,3 +120,9 @@ One run of `testbed/compat`, `manualtest`, `cli/verify` and `cli/check` had two 
 The 21 libraries defined 37 functions more than once. Equal definitions were merged. Where only a timeout differed, it became an argument. Where the meaning differed,
 as in whether `lost` is an acceptable stop, each meaning got its own name. The six comparisons of rows became the strictest one. Bash continues after an undefined function, so a
 script could have lost its assertion unnoticed; such a call now fails the setup.
+
+## A slot of the other relay
+
+`TestSecondBootstrapSkipsNoWrite` failed in one run of CI. It gives two running relays their first `pgoutput_address`, creates a slot, kills the second relay, and streams from the first.
+By the logs, the second relay had created the slot, and the publisher shut down 0.7 s later. The first relay had no annotated LSN at or below that slot, and correctly refused it.
+The test now creates the slot through the first relay, which waits for its own annotations. The assertions are unchanged. The timing was not forced.

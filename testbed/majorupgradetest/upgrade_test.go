@@ -294,7 +294,8 @@ func TestSecondBootstrapSkipsNoWrite(t *testing.T) {
 	consumer, err := f.AddConsumer(t.Context(), "reports", "north")
 	topology.RequireNoError(t, errors.Join(err, f.WriteConfig()))
 	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
-		_, err := topology.QueryValue[string](ctx, consumer.GetDSN(), "SELECT lsn::text FROM pg_create_logical_replication_slot('reports', 'pgoutput')")
+		// The first relay serves the slot below. It refuses one that the second creates before the first has begun to record annotations.
+		_, err := topology.QueryValue[string](ctx, consumer.GetDSN(f.Relays[0]), "SELECT lsn::text FROM pg_create_logical_replication_slot('reports', 'pgoutput')")
 		return err
 	}))
 	f.shutDown()
